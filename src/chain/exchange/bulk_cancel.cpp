@@ -79,8 +79,16 @@ class Selection {
     visit_trigger_orders(state_, index_, [&](TriggerOrder& trigger) {
       const protocol::PlaceOrder& order = trigger.order;
       if (trigger.cancel_reason || filter_.market.value_or(order.market) != order.market) return;
+      if (filter_.spares_due_isolated_triggers && is_due_for_isolated_position(order)) return;
       if (order.reduce_only || !filter_.only_reduce_only) visit(trigger);
     });
+  }
+
+  bool is_due_for_isolated_position(const protocol::PlaceOrder& order) const {
+    const Market& market = state_.markets[order.market];
+    const Position* position = account_.positions.find(order.market);
+    return position != nullptr && position->is_isolated() && position->get_closable_lots(order.side) > 0 &&
+           market.is_active(state_.time_ms) && is_trigger_due(order, market.get_mark());
   }
 
   State& state_;

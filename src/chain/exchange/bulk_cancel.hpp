@@ -15,6 +15,7 @@ struct CancelFilter {
   std::optional<MarketId> market;
   protocol::CancelScope scope = protocol::CancelScope::all;
   bool only_reduce_only = false;
+  bool spares_due_isolated_triggers = false;  // They only wait for their market to resume matching.
 };
 
 // Within the budget it cancels resting orders, then trigger orders, each by client order id. Returns the work done.

@@ -47,6 +47,13 @@ Wide compute_score(State& state, AccountIndex index, const Market& market) {
   return multiply(clamp_to(profit_ratio, -max_money, max_money), clamp_to(leverage, 0, max_money));
 }
 
+// Per lot, the recent loss of `position`, without profit that existed only at a mark which a pause kept.
+int64_t compute_recent_ticks(const Market& market, const Position& position) {
+  const RecentLoss loss = compute_recent_loss(market, position);
+  return static_cast<int64_t>(
+      divide_up(loss.compute_total() - loss.corrected, market.get_notional(1, position.get_lots())));
+}
+
 class Deleverager {
  public:
   Deleverager(State& state, AccountIndex account, Position& position, int64_t bankruptcy_price)
@@ -57,7 +64,8 @@ class Deleverager {
         side_(position.get_side()),
         ranking_(market_.rankings[get_opposite(side_)]),
         bankruptcy_price_(bankruptcy_price),
-        covered_ticks_(std::max<int64_t>(get_sign(side_) * (bankruptcy_price - market_.get_mark()), 0)) {}
+        covered_ticks_(std::max<int64_t>(get_sign(side_) * (bankruptcy_price - market_.get_mark()), 0)),
+        recent_ticks_(compute_recent_ticks(market_, position)) {}
 
   bool close_position() {
     limit_cover();
@@ -107,6 +115,15 @@ class Deleverager {
     return true;
   }
 
+  // A holder gives up no more than the market's recent move, or its own profit if that is more.
+  int64_t limit_price(const Account& holder, int64_t price) const {
+    const Position* position = holder.positions.find(market_.id);
+    if (state_.is_before_version_3() || position == nullptr || position->get_closable_lots(side_) == 0) return price;
+    const Wide profit_ticks = compute_net_profit(market_, *position) / market_.get_notional(1, position->get_lots());
+    const int64_t max_ticks = clamp_to(profit_ticks, recent_ticks_, market_.max_price);
+    return market_.get_mark() + get_sign(side_) * std::min(get_sign(side_) * (price - market_.get_mark()), max_ticks);
+  }
+
   // The lots that `holder` can close at `price` and pay for.
   int64_t compute_capacity(Account& holder, int64_t price) {
     const Position* position = holder.positions.find(market_.id);
@@ -130,18 +147,21 @@ class Deleverager {
       if (ranking_.heap.empty()) return false;
       // The write-off of the previous holder's deficit may have drawn on the fund.
       if (!state_.is_before_version_3()) limit_cover();
-      const int64_t price = is_at_mark ? market_.get_mark() : bankruptcy_price_ - get_sign(side_) * covered_ticks_;
+      const int64_t full_price = bankruptcy_price_ - get_sign(side_) * covered_ticks_;
       const int64_t cover_per_lot = is_at_mark ? 0 : covered_ticks_ * market_.parameters.tick_lot_value;
       --state_.budget.liquidation_work;
       const AccountIndex holder = ranking_.heap.front().account;
       charge_valuation(state_, state_.accounts[holder]);
+      const int64_t price = is_at_mark ? market_.get_mark() : limit_price(state_.accounts[holder], full_price);
       const int64_t size = std::min(compute_capacity(state_.accounts[holder], price), position_.get_lots());
       if (size < position_.get_lots()) {
         std::pop_heap(ranking_.heap.begin(), ranking_.heap.end());
         ranking_.heap.pop_back();
       }
       prefetch_next_holders();
-      if (size > 0) trade_with(holder, price, size, cover_per_lot);
+      if (size <= 0) continue;
+      trade_with(holder, price, size, cover_per_lot);
+      is_paid_ = is_paid_ && !is_at_mark && price == full_price;
     }
     return true;
   }
@@ -164,7 +184,6 @@ class Deleverager {
                                              {get_opposite(side_), price, size, -cover_per_lot * size});
     settle_trade(state_, market_, {index, std::nullopt, protocol::FillType::auto_deleverage, 0, holder_outcome},
                  {account_, std::nullopt, protocol::FillType::liquidation, position_.get_lots() - size, outcome});
-    is_paid_ = get_source() != PaymentSource::none;
     if (get_source() == PaymentSource::hedges) queue_if_under_water(state_, index);
   }
 
@@ -176,6 +195,7 @@ class Deleverager {
   DeleverageRanking& ranking_;
   int64_t bankruptcy_price_;
   int64_t covered_ticks_;  // How far the fund moves the price from `bankruptcy_price_` toward the mark.
+  int64_t recent_ticks_;
   bool is_paid_ = true;
 };
 

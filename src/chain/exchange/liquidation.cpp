@@ -44,9 +44,9 @@ class GroupValuation {
 
   int64_t get_bankruptcy_price(const Position& position) const {
     const Market& market = state_.markets[position.market];
-    const RecentLoss group_loss =
-        state_.is_before_version_3() ? RecentLoss() : other_loss_ + compute_recent_loss(market, position);
-    return compute_bankruptcy_price(market, position, get_margins(), group_loss);
+    if (state_.is_before_version_3()) return compute_bankruptcy_price(market, position, get_margins(), std::nullopt);
+    return compute_bankruptcy_price(market, position, get_margins(),
+                                    other_loss_ + compute_recent_loss(market, position));
   }
 
   Wide compute_unexplained_deficit() const { return -get_margins().equity - other_loss_.compute_total(); }
@@ -86,6 +86,26 @@ void liquidate_on_book(State& state, AccountIndex account, Position& position, c
   }
 }
 
+void deleverage_group(State& state, AccountIndex index, std::span<Position*> group, GroupValuation& valuation) {
+  const bool attributes_deficit = !state.is_before_version_3() && !group.front()->is_isolated();
+  const auto write_off_unexplained = [&](const Position& position) {
+    if (attributes_deficit && valuation.compute_unexplained_deficit() > 0)
+      write_off_amount(state, state.markets[position.market], index, valuation.compute_unexplained_deficit());
+  };
+  for (Position* position : group) {
+    if (position->size == 0 || !state.can_continue_liquidation() || !valuation.get_margins().needs_backstop()) continue;
+    // Final settlement closes a solvent group's position at a better price.
+    if (state.markets[position->market].is_settled() && valuation.get_margins().equity >= 0) continue;
+    bool is_paid = true;
+    valuation.reduce_position(*position, [&] {
+      is_paid = deleverage_position(state, index, *position, valuation.get_bankruptcy_price(*position));
+    });
+    // At once, so that no other position bears more than its recent loss, in this block or a later one.
+    if (!is_paid) write_off_unexplained(*position);
+  }
+  if (std::ranges::none_of(group, &Position::get_lots)) write_off_unexplained(*group.front());
+}
+
 // `group` holds the group's open positions that have a fresh mark.
 void liquidate_group(State& state, AccountIndex index, std::span<Position*> group, bool is_resumed) {
   Account& account = state.accounts[index];
@@ -100,8 +120,9 @@ void liquidate_group(State& state, AccountIndex index, std::span<Position*> grou
     state.emit(index, protocol::LiquidationEvent{isolated_market, saturate_money(margins.equity),
                                                  saturate_money(margins.maintenance)});
   }
-  state.budget.liquidation_work -=
-      std::ssize(group) + cancel_orders(state, index, {isolated_market}, CancelReason::liquidation);
+  const CancelFilter filter{.market = isolated_market,
+                            .spares_due_isolated_triggers = !isolated_market && !state.is_before_version_3()};
+  state.budget.liquidation_work -= std::ssize(group) + cancel_orders(state, index, filter, CancelReason::liquidation);
 
   std::ranges::sort(group, {}, [&](const Position* position) {
     return std::pair(-state.markets[position->market].compute_maintenance_margin(position->get_lots()),
@@ -118,20 +139,7 @@ void liquidate_group(State& state, AccountIndex index, std::span<Position*> grou
   }
   state.budget.match_steps += kept_steps;
   state.budget.liquidation_work += kept_work;
-  for (Position* position : group) {
-    if (position->size == 0 || !state.can_continue_liquidation() || !valuation.get_margins().needs_backstop()) continue;
-    Market& market = state.markets[position->market];
-    // Final settlement closes a solvent group's position at a better price.
-    if (market.is_settled() && valuation.get_margins().equity >= 0) continue;
-    bool is_paid = true;
-    valuation.reduce_position(*position, [&] {
-      is_paid = deleverage_position(state, index, *position, valuation.get_bankruptcy_price(*position));
-    });
-    // At once, so that no other position bears more than its recent loss, in this block or a later one.
-    if (!is_paid && !state.is_before_version_3() && !position->is_isolated() &&
-        valuation.compute_unexplained_deficit() > 0)
-      write_off_amount(state, market, index, valuation.compute_unexplained_deficit());
-  }
+  deleverage_group(state, index, group, valuation);
   is_liquidating = valuation.get_margins().is_under_water();
   if (!state.budget.can_liquidate() && valuation.get_margins().needs_backstop() && !state.is_version_1()) {
     state.interrupted_liquidation = index;

@@ -51,6 +51,16 @@ bool breaks_isolation(const Market& market, const Position& before, const FillOu
   return before.isolated_margin + outcome.realized_pnl < closing_fee + compute_unsettled_funding(market, before);
 }
 
+// Whether a bankrupt cross group realizes a loss without repaying as much of its deficit as that loss explains.
+bool shifts_deficit(const Market& market, const Ledger& before, const FillOutcome& outcome) {
+  if (before.cross.equity >= 0 || before.position.size == 0) return false;
+  const RecentLoss loss = compute_recent_loss(market, before.position);
+  const int64_t lots = before.position.get_lots();
+  return !is_product_at_least(outcome.ledger.cross.equity - before.cross.equity, lots,
+                              std::min(-before.cross.equity, loss.compute_total() + loss.older),
+                              std::min(outcome.terms.size, lots));
+}
+
 bool is_risk_acceptable(const Margins& before, const Margins& after) {
   if (after.equity >= after.initial) return true;
   return after.maintenance <= before.maintenance &&
@@ -95,7 +105,7 @@ RecentLoss compute_recent_loss(const Market& market, const Position& position) {
   const Wide loss =
       market.get_notional(market.compute_adverse_ticks(position.get_side(), market.recent_marks), position.get_lots());
   if (market.is_paused()) return {.paused = loss};
-  const Wide entry_loss = std::max<Wide>(-compute_unrealized_pnl(market, position), 0);
+  const Wide entry_loss = std::max<Wide>(-compute_net_profit(market, position), 0);
   const Wide beyond_entry = std::min(entry_loss, loss);
   return {.beyond_entry = beyond_entry,
           .before_entry = loss - beyond_entry,
@@ -119,23 +129,27 @@ RecentLoss compute_group_loss(const State& state, const Account& account, const 
 }
 
 int64_t compute_bankruptcy_price(const Market& market, const Position& position, const Margins& group,
-                                 const RecentLoss& group_loss) {
+                                 const std::optional<RecentLoss>& group_loss) {
   // A deficit belongs to the markets whose marks caused it.
   const RecentLoss loss = compute_recent_loss(market, position);
   Wide rest = group.equity;
   Wide equity = 0;
   const auto assign_deficit = [&](Wide RecentLoss::* part, Wide limit) {
     const Wide deficit = std::clamp<Wide>(-rest, 0, limit);
-    if (deficit > 0) equity += scale_down(-deficit, loss.*part, group_loss.*part);
+    if (deficit > 0) equity += scale_down(-deficit, loss.*part, *group_loss.*part);
     rest += deficit;
   };
-  // What profit at a kept mark may have saved from liquidation.
-  const Wide hidden_loss = std::min(group_loss.older, group_loss.corrected);
-  assign_deficit(&RecentLoss::beyond_entry, group_loss.beyond_entry);
-  assign_deficit(&RecentLoss::older, hidden_loss);
-  assign_deficit(&RecentLoss::before_entry, group_loss.before_entry);
-  assign_deficit(&RecentLoss::paused, group_loss.paused);
-  assign_deficit(&RecentLoss::older, group_loss.older - hidden_loss);
+  if (group_loss) {
+    // What profit at a kept mark may have saved from liquidation.
+    const Wide hidden_loss = std::min(group_loss->older, group_loss->corrected);
+    assign_deficit(&RecentLoss::beyond_entry, group_loss->beyond_entry);
+    assign_deficit(&RecentLoss::older, hidden_loss);
+    assign_deficit(&RecentLoss::before_entry, group_loss->before_entry);
+    assign_deficit(&RecentLoss::paused, group_loss->paused);
+    assign_deficit(&RecentLoss::older, group_loss->older - hidden_loss);
+    // A deficit that no loss explains is written off.
+    rest = std::max<Wide>(rest, 0);
+  }
   equity += scale_down(rest, market.compute_maintenance_margin(position.get_lots()), group.maintenance);
   const Wide ticks = divide_down(equity, multiply(position.get_lots(), market.parameters.tick_lot_value));
   // The cap keeps a fill's amounts within 64 bits. What it leaves unpaid is written off.
@@ -168,6 +182,7 @@ FillOutcome compute_fill(const State& state, const Market& market, const Ledger&
   after.cross =
       before.cross - compute_cross_share(market, before.position) + compute_cross_share(market, after.position);
   after.cross.equity += after.cash - before.cash;
+  outcome.shifts_deficit = !state.is_before_version_3() && shifts_deficit(market, before, outcome);
   return outcome;
 }
 
@@ -184,7 +199,7 @@ bool is_fill_allowed(const Market& market, const Ledger& before, const FillOutco
       return !outcome.breaks_isolation && own.equity >= own.reserve && after.cross.has_initial_margin();
     }
   }
-  if (!position.is_isolated()) return is_margin_change_allowed(before.cross, after.cross);
+  if (!position.is_isolated()) return !outcome.shifts_deficit && is_margin_change_allowed(before.cross, after.cross);
   return is_margin_change_allowed(compute_position_margins(market, before.position),
                                   compute_position_margins(market, position));
 }

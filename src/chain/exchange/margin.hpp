@@ -19,6 +19,11 @@ inline Wide compute_unsettled_funding(const Market& market, const Position& posi
   return divide_up(compute_exact_funding(market, position), ppb_scale);
 }
 
+// Since entry, net of unsettled funding.
+inline Wide compute_net_profit(const Market& market, const Position& position) {
+  return compute_unrealized_pnl(market, position) - compute_unsettled_funding(market, position);
+}
+
 // What the open `position` has gained since the worst of its market's `daily_marks`.
 inline Wide compute_daily_gain(const Market& market, const Position& position) {
   return market.get_notional(market.compute_adverse_ticks(get_opposite(position.get_side()), market.daily_marks),
@@ -77,9 +82,10 @@ RecentLoss compute_recent_loss(const Market& market, const Position& position);
 int64_t compute_recoverable_loss(const State& state, const Position& position);
 
 // The price at which closing `position` uses up its share of the group's equity, rounded in the account's favor.
-// `group_loss` is the sum of the recent losses of the group's positions.
+// `group_loss` is the sum of the recent losses of the group's positions. With it, no share of a deficit exceeds the
+// position's own loss. Without it, as before version 3, a deficit is split by maintenance margin.
 int64_t compute_bankruptcy_price(const Market& market, const Position& position, const Margins& group,
-                                 const RecentLoss& group_loss);
+                                 const std::optional<RecentLoss>& group_loss);
 // That sum for the group of `member`.
 RecentLoss compute_group_loss(const State& state, const Account& account, const Position& member);
 
@@ -136,6 +142,8 @@ struct FillOutcome {
   Wide exact_funding = 0;  // Settled by the fill.
   int64_t realized_pnl = 0;
   bool breaks_isolation = false;  // The fill would charge an isolated position's loss to the cross balance.
+  bool shifts_deficit =
+      false;  // The fill would leave this position's part of a deficit to the group's other positions.
 };
 
 FillOutcome compute_fill(const State& state, const Market& market, const Ledger& before, const FillTerms& terms);

@@ -94,6 +94,7 @@ Result<> check_state_change(const State& state, const Market& market, MarketStat
 
 void change_state(State& state, Market& market, MarketState market_state, Price settlement_price) {
   if (settlement_price.value != 0) {
+    market.has_kept_mark = market.is_mark_distrusted() && !state.is_before_version_3();
     const TradingResult result = set_mark(state, market, settlement_price);
     TUVALO_ASSERT(result);
   }

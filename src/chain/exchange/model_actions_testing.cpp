@@ -41,6 +41,7 @@ bool Model::set_market_state(MarketId market, MarketState state, int64_t price) 
   listings_[market].state = is_valid ? state : old_state;
   if (!is_valid) return false;
   if (old_state == MarketState::paused && version_ > 2) listings_[market].awaits_report = true;
+  if (price != 0 && listings_[market].awaits_report) listings_[market].correction_height = height_;
   if (state == MarketState::settled) listings_[market].awaits_report = false;
   has_found_bankrupt_positions_ = false;
   if (state == MarketState::settled) listings_[market].premiums.clear();

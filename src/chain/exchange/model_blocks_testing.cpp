@@ -136,7 +136,9 @@ void Model::add_hedges() {
     const std::vector<MarketId> markets = list_fresh_markets(account, Group());
     Integer reserve;
     for (const MarketId market : markets) reserve += get_deficit_reserve(account, market);
-    if (reserve == 0 || reserve <= get_equity(account, Group()) || !added.insert(account).second) continue;
+    if (reserve == 0 || reserve + get_maintenance(account, Group()) <= get_equity(account, Group()) ||
+        !added.insert(account).second)
+      continue;
     for (const MarketId market : markets) {
       const Integer& size = get_holding(account, market).size;
       listings_[market].bankrupt_positions.emplace(
@@ -243,9 +245,16 @@ std::array<Integer, 4> Model::get_recent_loss(AccountIndex account, MarketId mar
     loss = std::max(loss, get_value(market, old_mark - listings_[market].mark, holding.size));
   if (listings_[market].state == MarketState::paused) return {0, 0, loss, 0};
   const Integer entry_loss =
-      std::max<Integer>(holding.size.sign() * (holding.entry_notional - get_notional(account, market)), 0);
+      std::max<Integer>(holding.size.sign() * (holding.entry_notional - get_notional(account, market)) +
+                            get_owed_funding(account, market),
+                        0);
   const Integer part = std::min(entry_loss, loss);
   return {part, loss - part, 0, entry_loss - part};
+}
+
+bool Model::is_corrected(MarketId market) const {
+  const auto height = listings_[market].correction_height;
+  return height && *height / 64 + 1 >= height_ / 64;
 }
 
 Integer Model::get_deficit_share(AccountIndex account, MarketId market) const {
@@ -257,8 +266,7 @@ Integer Model::get_deficit_share(AccountIndex account, MarketId market) const {
   for (const MarketId id : list_markets(account, group)) {
     const auto loss = get_recent_loss(account, id);
     std::ranges::transform(totals, loss, totals.begin(), std::plus());
-    if (const auto height = listings_[id].correction_height; height && *height / 64 + 1 >= height_ / 64)
-      corrected += loss[1];
+    if (is_corrected(id)) corrected += loss[1];
   }
   const Integer hidden = std::min(corrected, totals[3]);
   for (const auto& [part, limit] :
@@ -266,7 +274,7 @@ Integer Model::get_deficit_share(AccountIndex account, MarketId market) const {
     if (limit > 0) share += round_up(std::min(rest, limit) * get_recent_loss(account, market)[part], totals[part]);
     rest -= std::min(rest, limit);
   }
-  return share + round_up(rest * get_position_maintenance(account, market), get_maintenance(account, group));
+  return share;
 }
 
 // mark x (1 - s x r x E / MM), where r is the position's maintenance margin over its notional.
@@ -331,18 +339,26 @@ void Model::rank(MarketId market, int sign) {
   for (const auto& key : keys) accounts.push_back(std::get<2>(key));
 }
 
-void Model::close_down_ranking(AccountIndex account, MarketId market, int64_t base_price, int64_t& covered_ticks,
-                               bool uses_hedges) {
+// Returns whether a holder paid less than it was asked to.
+bool Model::close_down_ranking(AccountIndex account, MarketId market, int64_t base_price, int64_t& covered_ticks,
+                               const Integer& recent_ticks, bool uses_hedges) {
   const Integer& size = get_holding(account, market).size;
   const int sign = size.sign();
-  if (sign == 0) return;
+  if (sign == 0) return false;
+  bool is_unpaid = false;
   std::vector<AccountIndex>& ranking = listings_[market].rankings[-sign].second;
   while (size != 0 && !ranking.empty()) {
     if (version_ > 2 && get_value(market, covered_ticks, abs(size)) > get_available_fund(market))
       covered_ticks = static_cast<int64_t>(get_available_fund(market) / get_value(market, 1, abs(size)));
-    const int64_t price = base_price - sign * covered_ticks;
-    const Integer loss_per_lot = get_value(market, sign * (price - listings_[market].mark), 1);
     const AccountIndex other = ranking.front();
+    const Holding& holding = get_holding(other, market);
+    const Integer profit =
+        sign * (holding.entry_notional - get_notional(other, market)) - get_owed_funding(other, market);
+    const Integer profit_ticks = holding.size == 0 ? Integer() : profit / get_value(market, 1, abs(holding.size));
+    const Integer full_ticks = sign * (base_price - listings_[market].mark) - covered_ticks;
+    const Integer ticks = version_ < 3 ? full_ticks : std::min(full_ticks, std::max(recent_ticks, profit_ticks));
+    const auto price = static_cast<int64_t>(listings_[market].mark + sign * ticks);
+    const Integer loss_per_lot = get_value(market, ticks, 1);
     Integer lots = std::min(abs(size), -sign * get_holding(other, market).size);
     Integer available = get_equity(other, get_group(other, market));
     for (const MarketId hedge : list_fresh_markets(other, get_group(other, market))) {
@@ -360,7 +376,9 @@ void Model::close_down_ranking(AccountIndex account, MarketId market, int64_t ba
                    static_cast<int64_t>(abs(size) - lots)},
                   market, price, static_cast<int64_t>(lots));
     if (uses_hedges) queue_liquidation(other);
+    is_unpaid |= ticks < full_ticks;
   }
+  return is_unpaid;
 }
 
 void Model::deleverage(AccountIndex account, MarketId market) {
@@ -371,18 +389,27 @@ void Model::deleverage(AccountIndex account, MarketId market) {
   auto covered_ticks =
       static_cast<int64_t>(std::min<Integer>(std::max<int64_t>(sign * (bankruptcy_price - mark), 0),
                                              get_available_fund(market) / get_value(market, 1, abs(size))));
+  const auto loss = get_recent_loss(account, market);
+  const Integer recent_ticks =
+      round_up(is_corrected(market) ? loss[0] : loss[0] + loss[1], get_value(market, 1, abs(size)));
+  bool is_unpaid = false;
   if (time_ms_ < listings_[market].rankings[-sign].first + 1'000)
-    close_down_ranking(account, market, bankruptcy_price, covered_ticks);
+    is_unpaid |= close_down_ranking(account, market, bankruptcy_price, covered_ticks, recent_ticks);
   if (size != 0) rank(market, -sign);
-  close_down_ranking(account, market, bankruptcy_price, covered_ticks);
+  is_unpaid |= close_down_ranking(account, market, bankruptcy_price, covered_ticks, recent_ticks);
   if (size != 0) rank(market, -sign);
   if (version_ > 2) {
-    close_down_ranking(account, market, bankruptcy_price, covered_ticks, /*uses_hedges=*/true);
+    is_unpaid |=
+        close_down_ranking(account, market, bankruptcy_price, covered_ticks, recent_ticks, /*uses_hedges=*/true);
     if (size != 0) rank(market, -sign);
   }
-  if (size == 0) return;
+  if (size == 0 && !is_unpaid) return;
   covered_ticks = 0;
-  close_down_ranking(account, market, mark, covered_ticks);
+  close_down_ranking(account, market, mark, covered_ticks, recent_ticks);
+  write_off_unexplained(account, market);
+}
+
+void Model::write_off_unexplained(AccountIndex account, MarketId market) {
   if (version_ < 3 || get_group(account, market)) return;
   Integer rest = -get_equity(account, Group());
   for (const MarketId other : list_markets(account, Group())) {
@@ -399,8 +426,12 @@ void Model::liquidate(AccountIndex account, Group group) {
     events.push_back({account, LiquidationEvent{group, to_money(get_equity(account, group)),
                                                 to_money(get_required_equity(account, group))}});
   }
-  cancel_where(account, CancelReason::liquidation,
-               [&](const PlaceOrder& order) { return !group || group == order.market; });
+  cancel_where(account, CancelReason::liquidation, [&](const PlaceOrder& order) {
+    const Holding& holding = get_holding(account, order.market);
+    const bool is_spared =
+        version_ > 2 && holding.is_isolated && holding.size.sign() == -to_sign(order.side) && is_due(order);
+    return group ? group == order.market : !is_spared;
+  });
   std::ranges::stable_sort(markets, std::greater(),
                            [&](MarketId market) { return get_position_maintenance(account, market); });
   const auto is_settled = [&](MarketId market) { return listings_[market].state == MarketState::settled; };
@@ -411,6 +442,7 @@ void Model::liquidate(AccountIndex account, Group group) {
     if (is_settled(market) && get_equity(account, group) >= 0) continue;
     if (get_holding(account, market).size != 0 && needs_backstop(account, group)) deleverage(account, market);
   }
+  if (list_fresh_markets(account, group).empty()) write_off_unexplained(account, markets.front());
   traders_[account].groups_in_liquidation.erase(group);
   if (get_equity(account, group) < get_required_equity(account, group))
     traders_[account].groups_in_liquidation.insert(group);
@@ -425,7 +457,13 @@ void Model::queue_liquidation(AccountIndex account) {
     } else if (!list_fresh_markets(account, group).empty()) {
       const Integer ratio = round_down(get_equity(account, group) * raise_two(20), get_required_equity(account, group));
       const bool is_waiting = in_liquidation.contains(group) && !needs_backstop(account, group);
-      priorities.insert(std::max(ratio, -raise_two(62)) + (is_waiting ? raise_two(20) : 0));
+      Integer priority = std::max(ratio, -raise_two(62)) + (is_waiting ? raise_two(20) : 0);
+      const Integer equity = get_equity(account, group);
+      const Integer usable_equity = get_usable_equity(account, group);
+      if (version_ > 2 && equity < 0)
+        priority =
+            usable_equity == equity ? priority - raise_two(20) : round_down(equity * raise_two(20), -usable_equity);
+      priorities.insert(priority);
     }
   }
   if (!priorities.empty())

@@ -283,6 +283,12 @@ bool Model::would_allow_fill(const Leg& leg, MarketId market, int64_t price, int
              after.get_usable_equity(account, Group()) >= after.get_initial(account, Group());
     }
   }
+  if (const Integer deficit = -get_equity(account, group); version_ > 2 && !group && deficit > 0) {
+    const auto loss = get_recent_loss(account, market);
+    const Integer lots = abs(get_holding(account, market).size);
+    const Integer owed = std::min(deficit, std::accumulate(loss.begin(), loss.end(), Integer()));
+    if ((after.get_equity(account, group) + deficit) * lots < owed * std::min<Integer>(size, lots)) return false;
+  }
   const Integer maintenance = after.get_maintenance(account, group);
   const auto allows_change = [&](const Integer& old_equity, const Integer& equity) {
     return equity >= after.get_initial(account, group) ||

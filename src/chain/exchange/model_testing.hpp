@@ -201,8 +201,10 @@ class Model {
   bool needs_backstop(AccountIndex account, Group group) const;
   void sell_slices(AccountIndex account, MarketId market);
   void rank(MarketId market, int sign);
-  void close_down_ranking(AccountIndex account, MarketId market, int64_t base_price, int64_t& covered_ticks,
-                          bool uses_hedges = false);
+  bool is_corrected(MarketId market) const;
+  void write_off_unexplained(AccountIndex account, MarketId market);
+  bool close_down_ranking(AccountIndex account, MarketId market, int64_t base_price, int64_t& covered_ticks,
+                          const Integer& recent_ticks, bool uses_hedges = false);
   void deleverage(AccountIndex account, MarketId market);
   void liquidate(AccountIndex account, Group group);
   void queue_liquidation(AccountIndex account);

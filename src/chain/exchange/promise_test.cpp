@@ -52,7 +52,25 @@ class Scenario : private TestVenue {
     const Observation after(exchange);
     const Step step{before, exchange.get_events(), after};
     record_error(check_step(step));
-    if (is_block_end) record_error(check_block_end(step));
+    if (!is_block_end) return;
+    record_error(check_block_end(step));
+    check_deleveraging_prices(step);
+  }
+
+  // No scenario is long enough for a mark to stop being recent.
+  void check_deleveraging_prices(const Step& step) {
+    Money funding;
+    for (AccountIndex account = 0; account < account_count; ++account, funding = {}) {
+      for (const FundingEvent& event : select_events<FundingEvent>(step.events, account))
+        funding += std::max(event.amount, Money(0));
+      for (const FillEvent& fill : select_events<FillEvent>(step.events, account)) {
+        const std::set<Price>& marks = marks_[fill.market];
+        const bool is_beyond_marks =
+            fill.side == Side::buy ? fill.price > *marks.rbegin() : fill.price < *marks.begin();
+        if (fill.type == FillType::auto_deleverage && is_beyond_marks && fill.realized_pnl + funding < Money(-1))
+          violations_.insert("deleveraging took more than the market's move and the holder's profit");
+      }
+    }
   }
 
   void apply_action(AccountIndex account, const TradingAction& action) {
@@ -119,9 +137,11 @@ class Scenario : private TestVenue {
     } else if (draw_chance(1)) {
       std::ignore = exchange.set_market_state(market, MarketState::settled, price);
     }
+    marks_[market].insert(exchange.get_market_status(market).oracle_price);
     if (draw_chance(20)) return;
     const Observation before(exchange);
     std::ignore = exchange.set_oracle_price(market, price);
+    marks_[market].insert(exchange.get_market_status(market).oracle_price);
     if (before.markets[market].status.state == MarketState::paused && Observation(exchange).accounts != before.accounts)
       violations_.insert("a price in a pause changed an account");
   }
@@ -169,6 +189,7 @@ class Scenario : private TestVenue {
 
   std::mt19937_64 random_;
   bool has_state_changes_;
+  std::vector<std::set<Price>> marks_{market_count, {Price(10'000)}};
   std::set<std::string> violations_;
 };
 
@@ -194,7 +215,8 @@ TEST(Promises, SearchFindsTheFaultsOfVersion2) {
   // The first is the negative cover of an overdrawn budget.
   for (const char* expected :
        {"a liquidation fee exceeds 1%", "the fund is negative", "profit left before the deleveraging",
-        "a price in a pause changed an account", "the cross balance paid a loss that was not its own"}) {
+        "a price in a pause changed an account", "the cross balance paid a loss that was not its own",
+        "deleveraging took more than the market's move and the holder's profit"}) {
     EXPECT_THAT(violations, testing::Contains(testing::Key(expected)));
   }
 }

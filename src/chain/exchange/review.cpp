@@ -15,9 +15,15 @@ struct Assessment {
 
 // Lowest first. A group that already had its turn and waits only for liquidity goes behind all others, so that an empty
 // book cannot keep the others from theirs.
-int64_t compute_priority(const Margins& margins, bool is_liquidating) {
+int64_t compute_priority(const State& state, const Margins& margins, bool is_liquidating) {
   const int64_t ratio =
       clamp_to(divide_down(margins.equity * ratio_scale, margins.maintenance), -max_money, ratio_scale);
+  if (margins.equity < 0 && !state.is_before_version_3()) {
+    // Other bankruptcies may add a group's reserve to its deficit, so it follows them while its losses are still open.
+    return margins.reserve == 0
+               ? ratio - ratio_scale
+               : static_cast<int64_t>(divide_down(margins.equity * ratio_scale, margins.reserve - margins.equity));
+  }
   return is_liquidating && !margins.needs_backstop() ? ratio + ratio_scale : ratio;
 }
 
@@ -30,7 +36,8 @@ Assessment assess_account(const State& state, Account& account) {
     }
     assessment.is_under_water = true;
     if (!is_fresh) return;
-    assessment.priority = std::min(assessment.priority.value_or(INT64_MAX), compute_priority(margins, is_liquidating));
+    assessment.priority =
+        std::min(assessment.priority.value_or(INT64_MAX), compute_priority(state, margins, is_liquidating));
   };
 
   bool is_cross_fresh = false;

@@ -27,14 +27,16 @@ bool add_bankrupt_positions(const State& state, Account& account, std::span<BySi
   return is_bankrupt;
 }
 
-// Whether deleveraging may take more than the account's cross equity.
+// Whether deleveraging may take more than the account's cross equity. Closing its positions can cost it their
+// maintenance margin before that.
 bool may_exceed_equity(const State& state, Account& account, std::span<const BySide<Shortfall>> shortfalls) {
   Wide reserve = 0;
   for (const Position& position : account.positions) {
     if (position.size != 0 && !position.is_isolated() && state.markets[position.market].is_fresh(state.time_ms))
       reserve += shortfalls[position.market][position.get_side()].compute_reserve(position.get_lots());
   }
-  return reserve > 0 && reserve > get_cross_margins(state, account).equity;
+  const Margins& cross = get_cross_margins(state, account);
+  return reserve > 0 && reserve > cross.equity - cross.maintenance;
 }
 
 std::vector<AccountIndex> list_reserving_accounts(const State& state, std::span<const BySide<Shortfall>> shortfalls,

@@ -1,0 +1,169 @@
+// A deficit falls only on profit from the market that caused it, however the losing position closes.
+#include <random>
+
+#include "exchange/assertions_testing.hpp"
+#include "exchange/limits.hpp"
+
+namespace tuvalo::exchange {
+namespace {
+
+using namespace protocol;
+
+class Deficit : public VenueTest {
+ public:
+  // The kept mark saves `loser`, who is short `market`, from liquidation.
+  void hide_loss_behind_kept_mark() {
+    trade(winner, loser, 70, 100);
+    trade(loser, bystander, 20, 100, other_market);
+    set_price(140, other_market);
+    ASSERT_TRUE(exchange.set_market_state(other_market, MarketState::paused));
+    for (uint64_t block = 0; block < 2 * recent_period_blocks; ++block, advance_block()) set_price(117);
+    ASSERT_EQ(get_position(loser), -70);
+  }
+
+  void resume_at_true_price() {
+    ASSERT_TRUE(exchange.set_market_state(other_market, MarketState::trading));
+    set_price(100, other_market);
+    advance_block();
+  }
+
+  const MarketId market = add_market(make_test_market(), 100);
+  const MarketId other_market = add_market(make_test_market("OTHER"), 100);
+  const AccountIndex winner = add_account(to_usd(1'000));
+  const AccountIndex loser = add_account(to_usd(1'000));
+  const AccountIndex bystander = add_account(to_usd(1'000));
+};
+
+TEST_F(Deficit, StopOfABankruptGroupFillsOnlyWithinItsBankruptcyPrice) {
+  trade(loser, winner, 40, 100);
+  trade(loser, bystander, 60, 100, other_market);
+  ASSERT_EQ(apply(loser, make_stop(-40, 95)), "ok");
+  place(winner, 10, 75);
+  place(winner, 30, 66);
+  advance_block();
+  set_price(60);
+  const std::vector<FillEvent> fills = finish_block<FillEvent>(loser);
+  EXPECT_EQ(std::ranges::count(fills, FillType::taker, &FillEvent::type), 1);
+  EXPECT_EQ(get_view(bystander).equity, to_usd(1'000));
+  EXPECT_EQ(exchange.get_bad_debt(), Money(0));
+}
+
+TEST_F(Deficit, BankruptWinnerRealizesNoUnpaidProfit) {
+  const AccountIndex pairs_trader = add_account(to_usd(1'800));
+  trade(pairs_trader, winner, 90, 100);
+  trade(loser, pairs_trader, 90, 100, other_market);
+  trade(loser, bystander, 1, 100, other_market);
+  set_price(30);
+  set_price(80, other_market);
+  advance_block();
+  EXPECT_GE(get_view(bystander).equity, to_usd(1'000));
+  EXPECT_EQ(exchange.get_bad_debt(), Money(0));
+}
+
+TEST_F(Deficit, SettlementCorrectsAKeptMarkAsAResumptionDoes) {
+  hide_loss_behind_kept_mark();
+  ASSERT_TRUE(exchange.set_market_state(other_market, MarketState::settled, Price(100)));
+  advance_block();
+  EXPECT_GE(get_view(bystander).equity, to_usd(1'000));
+  EXPECT_EQ(exchange.get_bad_debt(), Money(0));
+}
+
+TEST_F(Deficit, LossThatClosedInAPauseIsWrittenOff) {
+  hide_loss_behind_kept_mark();
+  trade(loser, winner, 70, 117);
+  resume_at_true_price();
+  EXPECT_EQ(get_view(bystander).equity, to_usd(1'000));
+}
+
+TEST_F(Deficit, OlderLossCostsALaterBuyerNothing) {
+  const AccountIndex buyer = add_account(to_usd(1'000));
+  hide_loss_behind_kept_mark();
+  trade(buyer, winner, 70, 117);
+  resume_at_true_price();
+  for (const AccountIndex account : {buyer, bystander}) EXPECT_EQ(get_view(account).equity, to_usd(1'000));
+}
+
+TEST_F(Deficit, DueStopOfAnIsolatedPositionOutlastsTheCrossLiquidation) {
+  const AccountIndex stranger = add_account(to_usd(10));
+  ASSERT_EQ(apply(loser, SetMarginMode{other_market, MarginMode::isolated}), "ok");
+  ASSERT_EQ(apply(loser, SetLeverage{other_market, 2}), "ok");
+  trade(loser, bystander, 10, 100, other_market);
+  trade(stranger, bystander, 1, 100, other_market);
+  trade(loser, winner, 40, 100);
+  ASSERT_EQ(apply(loser, make_stop(-10, 95, other_market)), "ok");
+  place(winner, 10, 88, other_market);
+  for (const MarketId id : {market, other_market}) set_price(88, id);
+  EXPECT_EQ(finish_block<LiquidationEvent>(loser).size(), 1);
+  EXPECT_EQ(get_position(loser, other_market), 0);
+}
+
+TEST_F(Deficit, StopOfAHedgeSpendsNoReserve) {
+  ASSERT_TRUE(exchange.deposit(winner, to_usd(1'000)));
+  trade(winner, loser, 100, 100);
+  trade(bystander, winner, 100, 100, other_market);
+  ASSERT_EQ(apply(winner, make_stop(100, 110, other_market)), "ok");
+  place(bystander, -100, 134, other_market);
+  set_price(150);
+  set_price(129, other_market);
+  advance_block();
+  EXPECT_EQ(exchange.get_bad_debt(), Money(0));
+}
+
+// Solvent accounts hold random cross positions, stops and resting orders. Then one mark of each market gaps or stays.
+class RandomGap : public TestVenue {
+ public:
+  static constexpr int64_t old_mark = 10'000;
+
+  explicit RandomGap(uint64_t seed) : random_(seed) {
+    for (int market = 0; market < 3; ++market) add_market(make_test_market(fmt::format("M{}", market)), old_mark);
+    for (int account = 0; account < 4; ++account) add_account(to_usd(100'000));
+    for (int64_t count = draw(2, 12); count > 0; --count) open_positions();
+    for (int64_t count = draw(-10, 20); count > 0; --count) add_order();
+    advance_block();
+    for (MarketId market = 0; market < 3; ++market) set_price(draw(0, 2) == 0 ? old_mark : draw(4'000, 16'000), market);
+    for (int block = 0; block < 3; ++block) {
+      advance_block();
+      std::ranges::copy(select_events<FillEvent>(block_events), std::back_inserter(fills));
+    }
+  }
+
+  std::vector<FillEvent> fills;
+
+ private:
+  int64_t draw(int64_t low, int64_t high) { return low + static_cast<int64_t>(random_() % (high - low + 1)); }
+
+  void open_positions() {
+    const auto market = static_cast<MarketId>(draw(0, 2));
+    const auto seller = static_cast<AccountIndex>(draw(0, 3));
+    const int64_t size = std::max<int64_t>(draw(-20, 60), 1);
+    std::ignore = exchange.apply(seller, make_order(-size, old_mark, market));
+    std::ignore = exchange.apply(draw(0, 3), make_fill_or_kill(size, old_mark, market));
+    std::ignore = exchange.apply(seller, CancelAll{});
+  }
+
+  void add_order() {
+    const auto market = static_cast<MarketId>(draw(0, 2));
+    const auto account = static_cast<AccountIndex>(draw(0, 3));
+    const int64_t size = -get_position(account, market);
+    const int64_t distance = draw(1, 4'000) * (size > 0 ? 1 : -1);
+    std::ignore = exchange.apply(account, draw(0, 1) == 0 ? make_stop(size, old_mark + distance, market)
+                                                          : make_order(size, old_mark - distance, market));
+  }
+
+  std::mt19937_64 random_;
+};
+
+TEST(RandomGaps, ChargeNoHolderMoreThanItsMarketMoved) {
+  for (uint64_t seed = 0; seed < get_property_seed_count(20'000); ++seed) {
+    const RandomGap gap(seed);
+    for (const FillEvent& fill : gap.fills) {
+      if (fill.type != FillType::auto_deleverage) continue;
+      const int64_t sign = fill.side == Side::buy ? 1 : -1;
+      const int64_t mark = gap.exchange.get_market_status(fill.market).oracle_price.value;
+      ASSERT_LE(sign * fill.price.value, std::max(sign * mark, sign * RandomGap::old_mark)) << "seed " << seed;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace tuvalo::exchange
