@@ -16,6 +16,7 @@ struct MarginTier {
   int64_t notional_floor;
   uint16_t initial_margin_bps;
   uint16_t maintenance_margin_bps;
+  bool operator==(const MarginTier&) const = default;
 };
 
 struct MarketParameters {

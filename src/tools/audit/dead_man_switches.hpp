@@ -18,7 +18,10 @@ class DeadManSwitches {
   bool has_fired_lately(TraderIndex trader, MarketId market) const;
 
  private:
-  using Key = std::pair<TraderIndex, std::optional<MarketId>>;
+  using Key = SwitchKey;
+
+  // Returns the work that the block is charged.
+  int64_t cancel_orders(const Key& key);
 
   ExchangeModel& model_;
   std::map<Key, uint64_t> deadlines_ms_;

@@ -91,7 +91,9 @@ bool is_crossing(const ExchangeModel& model, const RestingOrder& order) {
 
 Decision check_trigger(const ExchangeModel& model, Account& account, const PlaceOrder& order) {
   const Market& market = model.markets[order.market];
-  if (account.triggers.size() >= max_account_trigger_count) return TradingRefusal::too_many_orders;
+  if (account.triggers.size() >= max_account_trigger_count ||
+      account.cancelled_triggers.size() > max_account_trigger_count)
+    return TradingRefusal::too_many_orders;
   if (!model.can_back_entry(account, account.triggers.size())) return TradingRefusal::insufficient_collateral;
   const auto [margin, position] = model.get_exposure(account, order.market);
   if (const Decision refusal =

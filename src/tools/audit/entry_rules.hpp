@@ -11,6 +11,12 @@ inline bool is_within_limit(const RestingOrder& taker, int64_t price) {
   return get_sign(taker.side) * (taker.price - price) >= 0;
 }
 bool is_crossing(const ExchangeModel& model, const RestingOrder& order);
+// Why a resting order of `maker` is cancelled as soon as `taker` meets it, if it is.
+inline std::optional<CancelReason> find_maker_end(const ExchangeModel& model, const Account& taker,
+                                                  const Account& maker, MarketId market) {
+  if (model.has_expired_switch(maker, market)) return CancelReason::dead_man_switch;
+  return &taker == &maker ? std::optional(CancelReason::self_trade) : std::nullopt;
+}
 inline bool can_rest(const PlaceOrder& order) {
   return order.type == OrderType::limit &&
          (order.time_in_force == TimeInForce::gtc || order.time_in_force == TimeInForce::post_only);

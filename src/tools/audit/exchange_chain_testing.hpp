@@ -22,8 +22,9 @@ Target convert_to_audit(const Source& value) {
 
 class ExchangeChain {
  public:
-  ExchangeChain() {
-    for (MarketId market = 0; market < market_count; ++market) {
+  explicit ExchangeChain(uint32_t account_count = trader_count, MarketId listed_count = market_count)
+      : funding_times_ms_(listed_count) {
+    for (MarketId market = 0; market < listed_count; ++market) {
       genesis_.markets.push_back(
           {.name = fmt::format("M{}", market),
            .tiers = {{protocol::Money(0), 500, 250}, {protocol::Money(5'000'000'000), 1000, 500}},
@@ -32,7 +33,7 @@ class ExchangeChain {
       storage::require_value(exchange_.add_market(genesis_.markets.back()));
     }
     EXPECT_TRUE(exchange_.deposit_to_insurance_fund(protocol::Money(initial_balance / 10)));
-    for (uint32_t trader = 0; trader < trader_count; ++trader)
+    for (uint32_t trader = 0; trader < account_count; ++trader)
       EXPECT_TRUE(exchange_.deposit(exchange_.add_account(), protocol::Money(initial_balance)));
   }
 
@@ -69,13 +70,28 @@ class ExchangeChain {
     update.outcomes.push_back(outcome);
   }
 
+  void set_price(int64_t price, MarketId market = 0) {
+    EXPECT_TRUE(exchange_.set_oracle_price(market, protocol::Price(price)));
+    result_.public_result.oracle_prices.push_back({market, price});
+  }
+
+  // A positive `size` buys.
+  PlaceOrder make_order(int64_t size, int64_t price, MarketId market = 0) {
+    return {++last_id_, market, size > 0 ? Side::buy : Side::sell, price, std::abs(size)};
+  }
+
+  void execute_trade(TraderIndex buyer, TraderIndex seller, int64_t size, MarketId market = 0) {
+    apply_order(seller, make_order(-size, 10'000, market));
+    apply_order(buyer, make_order(size, 10'000, market));
+  }
+
   void end_block() {
     exchange_.end_block();
     collect_events();
-    for (MarketId market = 0; market < market_count; ++market) {
+    for (size_t market = 0; market < funding_times_ms_.size(); ++market) {
       const protocol::MarketStatus status = exchange_.get_market_status(market);
       if (std::exchange(funding_times_ms_[market], status.funding_time_ms) != status.funding_time_ms)
-        result_.public_result.funding_rates.push_back({market, status.funding_rate_ppb});
+        result_.public_result.funding_rates.push_back({static_cast<MarketId>(market), status.funding_rate_ppb});
     }
   }
 
@@ -109,9 +125,10 @@ class ExchangeChain {
   PublishedResult result_{};
   std::map<TraderIndex, AccountUpdate> updates_;
   size_t collected_count_ = 0;
-  std::array<uint64_t, market_count> funding_times_ms_{};
+  std::vector<uint64_t> funding_times_ms_;
   std::map<TraderIndex, int64_t> reported_balances_;  // In place of the true ones.
   std::vector<ExecutedOrder> orders_;
+  uint64_t last_id_ = 0;
 };
 
 }  // namespace tuvalo::audit

@@ -13,7 +13,6 @@ constexpr uint64_t funding_interval_ms = 3'600'000;
 constexpr uint64_t day_ms = 86'400'000;
 constexpr Height recent_mark_period_blocks = 64;
 constexpr int64_t block_removal_count = 8'192;
-constexpr int64_t max_undeferred_cancel_count = 4;
 constexpr int64_t unfunded_entry_count = 2;
 constexpr int64_t interest_ppb = 100'000;
 constexpr int64_t max_adjustment_ppb = 500'000;
@@ -34,23 +33,13 @@ void add_open_size(const ExchangeModel& model, Account& account, const RestingOr
   position = exposure.position;
 }
 
-// The part that is also a loss since entry, the rest, and all of it for a paused market. Then the older loss since
-// entry.
-std::array<Int128, 4> compute_recent_loss(const Market& market, const Position& position) {
-  Int128 loss = 0;
-  for (const auto& [height, mark] : market.replaced_marks)
-    loss = std::max(loss, market.compute_notional(mark - market.mark, position.size));
-  if (market.state == MarketState::paused) return {0, 0, loss};
-  const Int128 entry_loss = std::max<Int128>(position.cost - market.compute_notional(market.mark, position.size), 0);
-  const Int128 part = std::min(entry_loss, loss);
-  return {part, loss - part, 0, entry_loss - part};
-}
-
 // Fills up to `size` lots of `order` on `exposure`, a copy of its owner's. Returns the lots that can fill.
-int64_t simulate_fill(const ExchangeModel& model, Exposure& exposure, const RestingOrder& order, int64_t size) {
+int64_t simulate_fill(const ExchangeModel& model, const Account& owner, Exposure& exposure, const RestingOrder& order,
+                      int64_t size) {
   if (order.is_reduce_only) size = std::min(size, exposure.position.get_closable_size(order.side));
   if (size == 0) return 0;
-  if (const PlannedFill planned = model.plan_maker_fill(exposure, order, size); planned.is_allowed) {
+  if (const PlannedFill planned = model.plan_maker_fill(exposure, order, size);
+      planned.is_allowed && !model.has_expired_switch(owner, order.market)) {
     exposure = planned.exposure;
     return size;
   }
@@ -68,8 +57,8 @@ Int128 compute_impact(ExchangeModel& model, const Market& market, Side side, int
     int64_t taken_size = std::min(size, order.size);
     if (model.version > 2) {
       if (!market.is_within_band(get_opposite(side), order.price)) break;
-      Exposure& exposure = exposures.try_emplace(owner.trader, model.get_exposure(owner, order.market)).first->second;
-      taken_size = simulate_fill(model, exposure, order, taken_size);
+      Exposure& exposure = exposures.try_emplace(owner.index, model.get_exposure(owner, order.market)).first->second;
+      taken_size = simulate_fill(model, owner, exposure, order, taken_size);
     }
     impact += Int128{get_sign(side)} * (order.price - market.mark) * taken_size;
     size -= taken_size;
@@ -85,6 +74,8 @@ int64_t settle_funding_rate(Market& market) {
   const Int128 rate = std::clamp((premium + adjustment) / 8, -cap, cap) * std::exchange(market.premium_count, 0) /
                       (funding_interval_ms / sample_interval_ms);
   market.funding_index += rate * market.compute_notional(market.mark, 1);
+  market.funding_drift += 2 * static_cast<int64_t>(divide_ceiling(
+                                  std::max(rate, -rate) * market.compute_notional(market.mark, 1), ppb_scale));
   return static_cast<int64_t>(rate);
 }
 
@@ -114,11 +105,12 @@ void add_hedges(ExchangeModel& model) {
       for (const MarketId id : ids) {
         reserve += model.markets[id].compute_deficit_reserve(account.positions.at(id).size);
       }
-      if (reserve == 0 || reserve <= account.margin.equity || is_added[account.trader]) continue;
-      is_added[account.trader] = has_grown = true;
+      if (reserve == 0 || reserve <= account.margin.equity - account.margin.maintenance || is_added[account.index])
+        continue;
+      is_added[account.index] = has_grown = true;
       for (const MarketId id : ids) {
         const Position& position = account.positions.at(id);
-        const auto loss = compute_recent_loss(model.markets[id], position);
+        const auto loss = model.markets[id].compute_recent_loss(position);
         model.markets[id].deficits[position.size > 0 ? 0 : 1].add_position(
             position.size, (loss[0] + loss[1]) / std::abs(position.size));
       }
@@ -139,8 +131,16 @@ bool store_fill(ExchangeModel& model, Account& account, const PlannedFill& plann
   model.treasury.collect_fee(fill);
   account.cash += planned.cash_change;
   account.margin = planned.exposure.margin;
-  const int64_t old_size = std::exchange(account.positions[fill.market], planned.exposure.position).size;
-  return old_size != 0 && Int128{old_size} * fill.position_size <= 0;
+  model.queue_review(account);
+  Position& position = account.positions[fill.market];
+  const Position old = std::exchange(position, planned.exposure.position);
+  if (Int128{old.size} * position.size > 0) return false;
+  Market& market = model.markets[fill.market];
+  market.holders[get_index(old.get_side())].erase(account.index);
+  if (old.review_level) market.review_levels[get_index(old.get_side())].erase({*old.review_level, account.index});
+  position.review_level.reset();
+  if (position.size != 0) market.holders[get_index(position.get_side())].insert(account.index);
+  return old.size != 0;
 }
 
 void finish_position(ExchangeModel& model, Account& account, MarketId market) {
@@ -188,6 +188,12 @@ Int128 ExchangeModel::get_available_insurance(MarketId market) {
 void ExchangeModel::begin_block(const Block& block) {
   version = block.get_version();
   time_ms = block.time_ms;
+  // Versions 1 and 2 can overdraw both.
+  if (version > 2) {
+    if (treasury.fund < 0) treasury.bad_debt -= std::exchange(treasury.fund, 0);
+    for (auto& [id, amount] : treasury.drawn_amounts)
+      amount = std::min<Int128>(amount, markets[id].parameters.insurance_budget);
+  }
   removal_budget = block_removal_count;
   for (Market& market : markets) {
     auto& marks = market.replaced_marks;
@@ -218,8 +224,12 @@ bool ExchangeModel::can_back_entry(Account& account, size_t entry_count) const {
   return collateral > 0 && std::cmp_less(entry_count, free_entry_count + collateral / one_usd);
 }
 
+void ExchangeModel::queue_review(Account& account) {
+  if (!std::exchange(account.awaits_review, true)) review_queue.push_back(account.index);
+}
+
 void ExchangeModel::touch_account(Account& account) {
-  if (!std::exchange(account.is_touched, true)) touched_traders.push_back(account.trader);
+  if (!std::exchange(account.is_touched, true)) touched_traders.push_back(account.index);
 }
 
 void ExchangeModel::emit_event(Account& account, const TradingEvent& event) {
@@ -272,7 +282,7 @@ std::vector<MarketId> ExchangeModel::list_fresh_markets(const Account& account, 
 Int128 ExchangeModel::compute_recoverable_loss(const Account& account, MarketId id) const {
   Int128 total = 0;
   for (const MarketId other_id : list_fresh_markets(account, account.get_group(id))) {
-    const auto loss = compute_recent_loss(markets[other_id], account.positions.at(other_id));
+    const auto loss = markets[other_id].compute_recent_loss(account.positions.at(other_id));
     if (other_id != id && version > 2) total += loss[0] + loss[1];
   }
   return total;
@@ -289,7 +299,7 @@ int64_t ExchangeModel::compute_bankruptcy_price(Account& account, MarketId id) c
   Int128 corrected_profit = 0;
   for (const auto& [other_id, other] : account.positions) {
     if (other.get_group(other_id) != group || version < 3 || equity >= 0) continue;
-    const auto loss = compute_recent_loss(markets[other_id], other);
+    const auto loss = markets[other_id].compute_recent_loss(other);
     std::ranges::transform(totals, loss, totals.begin(), std::plus());
     if (height < markets[other_id].correction_end_height) corrected_profit += loss[1];
   }
@@ -297,10 +307,10 @@ int64_t ExchangeModel::compute_bankruptcy_price(Account& account, MarketId id) c
   for (const auto& [part, limit] :
        {std::pair(0, totals[0]), {3, hidden_loss}, {1, totals[1]}, {2, totals[2]}, {3, totals[3] - hidden_loss}}) {
     const Int128 deficit = std::clamp<Int128>(-equity, 0, limit);
-    if (deficit > 0)
-      equity_share -= divide_ceiling(deficit * compute_recent_loss(market, position)[part], totals[part]);
+    if (deficit > 0) equity_share -= divide_ceiling(deficit * market.compute_recent_loss(position)[part], totals[part]);
     equity += deficit;
   }
+  if (version > 2) equity = std::max<Int128>(equity, 0);
   equity_share += divide_floor(equity * market.compute_maintenance_margin(position.size), margin.maintenance);
   const Int128 distance = divide_floor(equity_share, market.compute_notional(1, std::abs(position.size)));
   return static_cast<int64_t>(std::max<Int128>(position.size > 0 ? market.mark - distance : market.mark + distance, 1));
@@ -309,8 +319,8 @@ int64_t ExchangeModel::compute_bankruptcy_price(Account& account, MarketId id) c
 Int128 ExchangeModel::compute_unexplained_deficit(Account& account) const {
   Int128 deficit = -get_margin(account).equity;
   for (const auto& [id, position] : account.positions) {
-    const auto loss = compute_recent_loss(markets[id], position);
-    deficit -= loss[0] + loss[1] + loss[2];
+    const auto loss = markets[id].compute_recent_loss(position);
+    if (!position.is_isolated) deficit -= loss[0] + loss[1] + loss[2];
   }
   return deficit;
 }
@@ -334,9 +344,11 @@ void ExchangeModel::update_deficits() {
   if (solvent_mark_version == mark_version) return;
   clear_deficits();
   value_accounts();
-  bool is_any_bankrupt = false;
-  for (Account& account : accounts) is_any_bankrupt |= add_bankrupt_positions(*this, account);
-  if (is_any_bankrupt) {
+  bankrupt_accounts.clear();
+  for (Account& account : accounts) {
+    if (add_bankrupt_positions(*this, account)) bankrupt_accounts.push_back(account.index);
+  }
+  if (!bankrupt_accounts.empty()) {
     add_hedges(*this);
     ++mark_version;
   } else {
@@ -358,7 +370,7 @@ void ExchangeModel::insert_order(Account& account, RestingOrder order) {
   order.sequence = next_sequence++;
   account.orders.emplace(order.id, order);
   account.reduce_only_count += order.is_reduce_only ? 1 : 0;
-  markets[order.market].books[get_index(order.side)].emplace(order.get_priority(), std::pair(account.trader, order.id));
+  markets[order.market].books[get_index(order.side)].emplace(order.get_priority(), std::pair(account.index, order.id));
   add_open_size(*this, account, order, order.size);
 }
 
@@ -378,60 +390,11 @@ void ExchangeModel::cancel_order(Account& account, uint64_t id, CancelReason rea
   reduce_order(account, id, order.size);
 }
 
-void ExchangeModel::cancel_orders(Account& account, std::optional<MarketId> market, CancelReason reason,
-                                  CancelScope scope) {
-  const auto is_selected = [&](MarketId order_market, bool is_reduce_only) {
-    return market.value_or(order_market) == order_market && (is_reduce_only || reason != CancelReason::reduce_only);
-  };
-  std::vector<uint64_t> ids;
-  if (scope != CancelScope::triggers && (reason != CancelReason::reduce_only || account.reduce_only_count > 0)) {
-    for (const auto& [id, order] : account.orders) {
-      if (is_selected(order.market, order.is_reduce_only)) ids.push_back(id);
-    }
-  }
-  std::ranges::sort(ids);
-  const int64_t first_event_index = std::ssize(account.events);
-  for (const uint64_t id : std::exchange(ids, {})) cancel_order(account, id, reason);
-  for (const auto& [id, trigger] : account.triggers) {
-    if (scope != CancelScope::resting && is_selected(trigger.order.market, trigger.order.reduce_only))
-      ids.push_back(id);
-  }
-  for (const uint64_t id : ids) cancel_trigger(account, id, reason);
-
-  const int64_t cancel_count = std::ssize(account.events) - first_event_index;
-  removal_budget -= cancel_count;
-  if (version == 1 || removal_budget >= 0 || cancel_count <= max_undeferred_cancel_count) return;
-  for (; std::ssize(account.events) > first_event_index; account.events.pop_back()) {
-    const auto& event = std::get<OrderCancelledEvent>(account.events.back());
-    account.deferred_cancels[event.client_order_id] = {event, height};
-  }
-}
-
-bool ExchangeModel::cancel_unbacked_orders(Account& account, uint64_t id) {
-  const bool is_trigger = account.triggers.contains(id);
-  const int64_t collateral_usd = get_collateral(account) / one_usd;
-  int64_t limit = 4 * (free_entry_count + collateral_usd);
-  if (version > 2 && collateral_usd == 0 && account.count_open_positions() == 0) limit = 0;
-  if (std::cmp_less_equal(is_trigger ? account.triggers.size() : account.orders.size(), limit)) return false;
-  cancel_orders(account, std::nullopt, CancelReason::insufficient_collateral,
-                is_trigger ? CancelScope::triggers : CancelScope::resting);
-  return true;
-}
-
-bool ExchangeModel::take_deferred_cancel(Account& account, const TradingEvent& event) {
-  const auto* cancel = std::get_if<OrderCancelledEvent>(&event);
-  if (cancel == nullptr) return false;
-  const auto entry = account.deferred_cancels.find(cancel->client_order_id);
-  if (entry == account.deferred_cancels.end() || entry->second.event != *cancel) return false;
-  account.deferred_cancels.erase(entry);
-  return true;
-}
-
 void ExchangeModel::insert_trigger(Account& account, const PlaceOrder& order) {
   const TriggerOrder trigger{order, next_sequence++};
   account.triggers.emplace(order.client_order_id, trigger);
   markets[order.market].triggers[get_index(trigger.get_direction())].emplace(
-      trigger.get_priority(), std::pair(account.trader, order.client_order_id));
+      trigger.get_priority(), std::pair(account.index, order.client_order_id));
 }
 
 PlaceOrder ExchangeModel::remove_trigger(Account& account, uint64_t id) {
@@ -458,11 +421,6 @@ PlannedFill ExchangeModel::plan_maker_fill(const Exposure& exposure, const Resti
   FillEvent terms{order.id, order.market, order.side, FillType::maker, order.price, size, order.size - size};
   terms.fee = market.compute_fee(order.price, size, market.parameters.maker_fee_ppm);
   return plan_fill(market, exposure, terms, order.is_reduce_only ? 0 : size);
-}
-
-void ExchangeModel::apply_fill(Account& account, const PlannedFill& planned) {
-  treasury.round_funding(planned.exact_funding);
-  if (store_fill(*this, account, planned)) finish_position(*this, account, planned.fill.market);
 }
 
 void ExchangeModel::apply_trade(Account& maker, const PlannedFill& maker_fill, Account& taker,

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include <boost/container/flat_map.hpp>
 #include <boost/container/small_vector.hpp>
@@ -50,14 +51,17 @@ struct DeferredCancel {
 
 struct Account {
   TraderIndex trader = 0;
-  int64_t cash = 0;  // Without isolated margin.
-  Margin margin;     // Of the cross group. Valid while `mark_version` is the model's.
+  uint32_t index = 0;  // In the order of registration. The model refers to an account by it.
+  int64_t cash = 0;    // Without isolated margin.
+  Margin margin;       // Of the cross group. Valid while `mark_version` is the model's.
   uint64_t mark_version = 0;
   boost::container::flat_map<MarketId, Position> positions;
   boost::unordered_flat_map<uint64_t, RestingOrder> orders;
   size_t reduce_only_count = 0;
   size_t switch_count = 0;
   boost::container::flat_map<uint64_t, TriggerOrder> triggers;
+  // Deferred cancels of trigger orders, which keep their turn to fire until they are removed.
+  boost::container::flat_map<uint64_t, TriggerOrder> cancelled_triggers;
   absl::btree_map<uint64_t, uint64_t> used_id_runs;         // From the first id of a run to its last.
   boost::unordered_flat_map<uint64_t, Height> blocked_ids;  // With the height of the cancel that counts.
   boost::unordered_flat_map<uint64_t, DeferredCancel> deferred_cancels;
@@ -66,6 +70,7 @@ struct Account {
   uint64_t hashed_id_count = 0;
   bool may_have_forgotten_ids = false;
   bool has_used_isolation = false;
+  bool awaits_review = false;
   bool is_liquidating = false;  // For the cross positions.
   Height update_height = 0;     // Of the last block that touched it.
   Height received_height = 0;   // Of the last update in a history.
@@ -95,9 +100,18 @@ struct Market : MarketRisk {
   std::array<Queue, 2> triggers;  // By direction.
   Int128 premium_sum_ppb = 0;
   int64_t premium_count = 0;
-  std::deque<std::pair<Height, int64_t>> replaced_marks{};  // Recent ones, each with the height that replaced it.
+  std::array<absl::btree_set<uint32_t>, 2> holders{};  // Of longs, then of shorts.
+  std::array<absl::btree_set<std::pair<int64_t, uint32_t>, std::greater<>>, 2> review_levels{};  // With their accounts.
+  int64_t funding_drift = 0;         // Twice all funding per lot, in either direction.
   Height correction_end_height = 0;  // From which `replaced_marks` hold no mark that a pause kept.
+
+  // A position is reviewed once this is below its review level.
+  int64_t get_review_level(Side side) const {
+    return static_cast<int64_t>(compute_notional(mark, get_sign(side))) - funding_drift;
+  }
 };
+
+using SwitchKey = std::pair<uint32_t, std::optional<MarketId>>;
 
 struct ExchangeModel {
   std::vector<Market> markets;
@@ -111,6 +125,12 @@ struct ExchangeModel {
   uint64_t next_sequence = 0;
   int64_t removal_budget = 0;  // Bulk cancels beyond this many orders are deferred.
   Treasury treasury{};
+  std::deque<uint32_t> review_queue{};
+  std::vector<uint32_t> bankrupt_accounts{};      // As of update_deficits().
+  absl::btree_set<SwitchKey> expired_switches{};  // They wait for their turn to fire.
+  // For each account with deferred cancels, how many are of resting orders.
+  absl::btree_map<uint32_t, int64_t> deferred_counts{};
+  uint32_t next_removal_account = 0;
 
   void begin_block(const Block& block);
   void set_mark(Market& market, int64_t price);
@@ -119,6 +139,12 @@ struct ExchangeModel {
   // Whether the account may add an entry of a kind of which it holds `entry_count`.
   bool can_back_entry(Account& account, size_t entry_count) const;
 
+  bool has_expired_switch(const Account& account, MarketId market) const {
+    return expired_switches.contains({account.index, std::nullopt}) ||
+           expired_switches.contains({account.index, market});
+  }
+
+  void queue_review(Account& account);
   void touch_account(Account& account);
   void emit_event(Account& account, const TradingEvent& event);
   void add_cash(Account& account, int64_t amount);
@@ -137,7 +163,6 @@ struct ExchangeModel {
   void value_accounts();
   // Recomputes each market's `deficits` from all accounts.
   void update_deficits();
-  bool has_bankrupt_position() const { return solvent_mark_version != mark_version; }  // As of update_deficits().
   void clear_deficits();
   Exposure get_exposure(Account& account, MarketId market) const;
 
@@ -145,11 +170,15 @@ struct ExchangeModel {
   // Removes the order if `size` is all that remains of it.
   void reduce_order(Account& account, uint64_t id, int64_t size);
   void cancel_order(Account& account, uint64_t id, CancelReason reason);
-  // Resting orders and then trigger orders, each in ascending order of id.
-  void cancel_orders(Account& account, std::optional<MarketId> market, CancelReason reason,
-                     CancelScope scope = CancelScope::all);
-  // Cancels the orders of the kind of order `id`. Returns false if there are none, or collateral backs them.
-  bool cancel_unbacked_orders(Account& account, uint64_t id);
+  // Resting orders and then trigger orders, each in ascending order of id. Returns the work that the block is charged.
+  int64_t cancel_orders(Account& account, std::optional<MarketId> market, CancelReason reason,
+                        CancelScope scope = CancelScope::all);
+  // Cancels each kind of order of which the account has more than `max_count`.
+  void cancel_unbacked_orders(Account& account, int64_t max_count);
+  // Returns false unless `id` is a trigger order whose cancel was deferred.
+  bool remove_cancelled_trigger(Account& account, uint64_t id);
+  // Call it at the end of every block.
+  void remove_cancelled_orders();
   // Returns whether `event` reports a deferred cancel, which is then no longer awaited.
   static bool take_deferred_cancel(Account& account, const TradingEvent& event);
   void insert_trigger(Account& account, const PlaceOrder& order);
@@ -159,8 +188,7 @@ struct ExchangeModel {
   void cancel_trigger(Account& account, uint64_t id, CancelReason reason);
 
   PlannedFill plan_maker_fill(const Exposure& exposure, const RestingOrder& order, int64_t size) const;
-  // Also cancels reduce-only orders and writes off a deficit if the position ends.
-  void apply_fill(Account& account, const PlannedFill& planned);
+  // Also cancels reduce-only orders and writes off a deficit if a position ends.
   void apply_trade(Account& maker, const PlannedFill& maker_fill, Account& taker, const PlannedFill& taker_fill);
   void write_off_amount(Account& account, MarketId market, int64_t amount);
 

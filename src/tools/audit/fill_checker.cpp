@@ -55,6 +55,17 @@ AccountUpdate remove_deferred_cancels(Account& account, AccountUpdate update) {
   return update;
 }
 
+// The block in which an account's state is trimmed depends on other clients' registrations, so it is taken from
+// `event`. Returns false unless the rules allow that event.
+bool remove_unbacked_state(ExchangeModel& model, Account& account, const TradingEvent& event) {
+  if (const auto* settings = std::get_if<MarginSettingsEvent>(&event))
+    return reset_settings(model, account, settings->market);
+  if (model.version < 3 || model.get_collateral(account) >= one_usd || account.count_open_positions() > 0) return false;
+  const size_t event_count = account.events.size();
+  model.cancel_unbacked_orders(account, 0);
+  return account.events.size() > event_count;
+}
+
 uint64_t count_unknown_orders(const PublishedResult& result, const BlockOrders& orders) {
   // Without the bodies a copy looks like another client's order, but only the latter leaves a gap in the positions.
   const bool has_positions = orders.is_pruned && result.block.get_version() > 1 && !orders.executed.empty();
@@ -80,30 +91,39 @@ std::optional<std::string> find_difference(std::string_view name, const std::vec
 
 }  // namespace
 
-FillChecker::FillChecker(const Genesis& genesis, InitialAccounts accounts, Findings& findings) : findings_(findings) {
+FillChecker::FillChecker(const Genesis& genesis, const InitialAccounts& accounts, Findings& findings)
+    : findings_(findings) {
   for (const MarketParameters& parameters : genesis.markets) model_.markets.push_back({{parameters}});
-  for (TraderIndex trader = 0; trader < accounts.trader_count; ++trader)
-    model_.accounts.push_back({trader, accounts.balance});
+  account_indexes_.resize(accounts.trader_count);
+  for (uint32_t index = 0; index < accounts.trader_count; ++index) {
+    const TraderIndex trader = accounts.registration_order.empty() ? index : accounts.registration_order.at(index);
+    model_.accounts.push_back({trader, index, accounts.balance});
+    account_indexes_.at(trader) = index;
+  }
   model_.treasury.min_net_deposits = Int128{accounts.balance} * accounts.trader_count;
 }
 
 Account& FillChecker::get_account(TraderIndex trader) {
   if (trader >= model_.accounts.size()) throw std::runtime_error(fmt::format("the devnet has no trader {}", trader));
-  return model_.accounts[trader];
+  return model_.accounts[account_indexes_[trader]];
 }
 
 void FillChecker::apply_public_result(const PublishedResult& result) {
   for (const auto& [market, parameters] : result.public_result.market_changes) {
     if (market == model_.markets.size()) model_.markets.emplace_back();
-    model_.markets.at(market).parameters = parameters;
+    if (std::exchange(model_.markets.at(market).parameters, parameters).tiers != parameters.tiers) {
+      for (const auto& levels : model_.markets[market].review_levels) {
+        for (const auto& [level, index] : levels) model_.queue_review(model_.accounts[index]);
+      }
+    }
     model_.treasury.drawn_amounts.erase(market);
     ++model_.mark_version;
   }
   for (const auto& [id, state, settlement_price] : result.public_result.market_states) {
     Market& market = model_.markets.at(id);
+    market.awaits_report |= market.state == MarketState::paused && model_.version > 2;
     if (settlement_price != 0) model_.set_mark(market, settlement_price);
-    market.awaits_report = (market.awaits_report || market.state == MarketState::paused) &&
-                           state != MarketState::settled && model_.version > 2;
+    market.awaits_report &= state != MarketState::settled;
     market.state = state;
     if (market.is_settled()) market.premium_sum_ppb = market.premium_count = 0;
   }
@@ -136,13 +156,13 @@ std::optional<Refusal> FillChecker::apply_withdrawal(Account& account, const Wit
   if (request.amount < min_withdrawal) return ActionRefusal::below_min_withdrawal;
   if (reported_refusal == Refusal(ActionRefusal::withdrawal_queue_full)) return reported_refusal;
   Treasury& treasury = model_.treasury;
-  const bool may_be_gated = treasury.max_error > 0 || request.amount > treasury.min_net_deposits;
-  if (treasury.bad_debt > treasury.max_error ||
-      (may_be_gated && reported_refusal == Refusal(TradingRefusal::withdrawals_gated)))
+  const bool may_be_gated = request.amount > treasury.min_net_deposits;
+  if (treasury.bad_debt > 0 || (may_be_gated && reported_refusal == Refusal(TradingRefusal::withdrawals_gated)))
     return TradingRefusal::withdrawals_gated;
   if (const Decision refusal = check_withdrawal(model_, account, request.amount)) return refusal;
   treasury.min_net_deposits -= request.amount;
   model_.add_cash(account, -request.amount);
+  model_.queue_review(account);
   model_.emit_event(account, WithdrawalEvent{-request.amount});
   account.withdrawals.push_back(request);
   return {};
@@ -178,15 +198,14 @@ void FillChecker::apply_orders(std::span<const ExecutedOrder> orders) {
   }
 }
 
-FillChecker::Objection FillChecker::compare_update(Account& account, const AccountUpdate& update,
-                                                   LiquidationChecker& liquidations) {
+FillChecker::Objection FillChecker::compare_update(Account& account, const AccountUpdate& update) {
   if (Objection difference = find_difference("outcome", account.outcomes, update.outcomes)) return difference;
-  if (std::ranges::mismatch(account.events, update.events).in1 == account.events.end()) {
-    reported_fill_count_ +=
-        std::ranges::count_if(std::span(update.events).subspan(account.events.size()), [](const TradingEvent& event) {
-          return std::holds_alternative<FillEvent>(event) && std::get<FillEvent>(event).type == FillType::liquidation;
-        });
-    if (Objection objection = liquidations.apply_events(account, update.events)) return objection;
+  const bool has_expected_prefix = std::ranges::mismatch(account.events, update.events).in1 == account.events.end();
+  while (has_expected_prefix && account.events.size() < update.events.size()) {
+    const TradingEvent& event = update.events[account.events.size()];
+    if (!remove_unbacked_state(model_, account, event))
+      return fmt::format("event {} is {}, but no order or liquidation causes it", account.events.size(),
+                         format_value(event));
   }
   if (Objection difference = find_difference("event", account.events, update.events)) return difference;
   std::vector<Withdraw> withdrawals;
@@ -233,49 +252,15 @@ FillChecker::Objection FillChecker::find_neglected_account() {
   return {};
 }
 
-const AccountUpdate& FillChecker::get_update(Account& account) {
-  const AccountUpdate*& update = updates_[account.trader];
-  if (account.deferred_cancels.empty()) return *update;
-  ReducedUpdate& reduced = reduced_updates_[account.trader];
-  if (reduced.awaited_cancel_count != account.deferred_cancels.size()) {
-    reduced.update = remove_deferred_cancels(account, *update);
-    reduced.awaited_cancel_count = account.deferred_cancels.size();
-    update = &reduced.update;
-  }
-  return *update;
-}
-
-std::span<const TradingEvent> FillChecker::get_further_events(Account& account) {
-  if (updates_[account.trader] == nullptr) return {};
-  const std::span events(get_update(account).events);
-  return events.subspan(std::min(account.events.size(), events.size()));
-}
-
-FillChecker::Objection FillChecker::check_block_end(std::span<const UpdateRecord* const> updates) {
-  updates_.assign(model_.accounts.size(), nullptr);
-  reduced_updates_.clear();
-  for (const UpdateRecord* record : updates) {
-    model_.touch_account(get_account(record->trader));
-    updates_[record->trader] = &record->update;
-  }
-  // No update shows in which order the liquidations use up this budget.
-  model_.removal_budget = 0;
-  const std::optional<Slice> slice = liquidator_.recompute_block();
-  // No update shows which deficits remain at a later fill of this block.
-  model_.clear_deficits();
-  LiquidationChecker liquidations(model_, slice);
+FillChecker::Objection FillChecker::compare_updates(std::span<const UpdateRecord* const> updates) {
   for (const UpdateRecord* record : updates) {
     Account& account = get_account(record->trader);
-    if (const Objection objection = compare_update(account, get_update(account), liquidations))
-      return fmt::format("for trader {}, {}", record->trader, *objection);
+    model_.touch_account(account);
+    const Objection objection = account.deferred_cancels.empty()
+                                    ? compare_update(account, record->update)
+                                    : compare_update(account, remove_deferred_cancels(account, record->update));
+    if (objection) return fmt::format("for trader {}, {}", record->trader, *objection);
   }
-  if (Objection objection = liquidations.check_counterparties()) {
-    if (missing_input_.empty() && !is_every_account_covered()) missing_input_ = "a run had ended for some traders";
-    return objection;
-  }
-  if (Objection objection = liquidations.check_priority()) return objection;
-  liquidations.sequence_fired_orders();
-  model_.treasury.max_error += liquidations.get_treasury_error();
   return {};
 }
 
@@ -297,7 +282,18 @@ FillChecker::Objection FillChecker::recompute_block(const PublishedResult& resul
 
   if (!rates.empty()) model_.update_deficits();
   matcher_.fire_triggers();
-  if (Objection objection = check_block_end(updates)) return objection;
+  liquidator_.recompute_block();
+  if (!model_.bankrupt_accounts.empty()) {
+    model_.update_deficits();
+    matcher_.fire_triggers();
+  }
+  model_.remove_cancelled_orders();
+  for (const auto& [id, amount] : model_.treasury.drawn_amounts) {
+    if (amount > model_.markets[id].parameters.insurance_budget && missing_input_.empty())
+      missing_input_ =
+          fmt::format("protocol version {} overdrew the insurance budget of market {}", model_.version, id);
+  }
+  if (Objection objection = compare_updates(updates)) return objection;
   if (Objection objection = insurance_.check_block(model_, result.public_result, updates)) return objection;
   const bool is_scan_due = model_.height % solvency_scan_blocks == 0 && is_every_account_covered();
   return is_scan_due ? find_neglected_account() : Objection();
@@ -307,7 +303,6 @@ void FillChecker::end_block() {
   for (const TraderIndex trader : std::exchange(model_.touched_traders, {})) {
     Account& account = model_.accounts[trader];
     const bool is_missing = std::exchange(account.is_touched, false);
-    if (is_missing && account.outcomes.empty() && account.events.empty()) continue;  // Its cancels were deferred.
     account.update_height = model_.height;
     account.own_step_count = 0;
     if (is_missing && stop_cause_.empty() && missing_input_.empty() && model_.height <= account.covered_height) {
@@ -394,7 +389,6 @@ void FillChecker::finish(bool is_strict) {
       findings_.add_note(text);
     }
   }
-  if (reported_fill_count_ > 0) findings_.add_count("liquidation_fills_not_recomputed", reported_fill_count_);
   findings_.add_count("updates_recomputed", update_count_);
   findings_.add_count("funding_rates_recomputed", funding_rate_count_);
   findings_.add_count("triggers_fired", fired_trigger_count_);

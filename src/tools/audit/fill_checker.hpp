@@ -14,11 +14,12 @@ namespace tuvalo::audit {
 struct InitialAccounts {
   uint32_t trader_count = 0;
   int64_t balance = 0;
+  std::vector<TraderIndex> registration_order{};  // Empty if it is ascending.
 };
 
 class FillChecker {
  public:
-  FillChecker(const Genesis& genesis, InitialAccounts accounts, Findings& findings);
+  FillChecker(const Genesis& genesis, const InitialAccounts& accounts, Findings& findings);
 
   // `orders.executed` is in execution order.
   void check_block(const PublishedResult& result, const BlockOrders& orders, std::span<const HeightRecords> records,
@@ -28,15 +29,7 @@ class FillChecker {
  private:
   using Objection = std::optional<std::string>;
 
-  // An update without the events of deferred cancels.
-  struct ReducedUpdate {
-    AccountUpdate update{};
-    size_t awaited_cancel_count = 0;
-  };
-
-  const AccountUpdate& get_update(Account& account);
-  std::span<const TradingEvent> get_further_events(Account& account);
-  Objection check_block_end(std::span<const UpdateRecord* const> updates);
+  Objection compare_updates(std::span<const UpdateRecord* const> updates);
   Account& get_account(TraderIndex trader);
   void apply_public_result(const PublishedResult& result);
   Objection apply_deposits(std::span<const UpdateRecord* const> updates);
@@ -44,7 +37,7 @@ class FillChecker {
                                           std::optional<Refusal> reported_refusal);
   std::optional<Refusal> apply_order(Account& account, const ExecutedOrder& order);
   void apply_orders(std::span<const ExecutedOrder> orders);
-  Objection compare_update(Account& account, const AccountUpdate& update, LiquidationChecker& liquidations);
+  Objection compare_update(Account& account, const AccountUpdate& update);
   Objection recompute_block(const PublishedResult& result, std::span<const ExecutedOrder> orders,
                             std::span<const UpdateRecord* const> updates);
   Objection find_neglected_account();
@@ -57,10 +50,8 @@ class FillChecker {
   Findings& findings_;
   ExchangeModel model_;
   Matcher matcher_{model_};
-  Liquidator liquidator_{model_, matcher_, [this](Account& account) { return get_further_events(account); }};
-  // Of the current block, by trader.
-  std::vector<const AccountUpdate*> updates_;
-  std::map<TraderIndex, ReducedUpdate> reduced_updates_;
+  Liquidator liquidator_{model_, matcher_};
+  std::vector<uint32_t> account_indexes_;  // By trader.
   InsuranceChecker insurance_;
   std::multiset<std::pair<TraderIndex, int64_t>> requested_deposits_;
   std::map<TraderIndex, Height> insolvent_since_;
@@ -70,7 +61,6 @@ class FillChecker {
   std::string stop_cause_;
   uint64_t update_count_ = 0;
   uint64_t skipped_update_count_ = 0;
-  uint64_t reported_fill_count_ = 0;  // Liquidation fills whose size and price were taken from the updates.
   uint64_t funding_rate_count_ = 0;
   uint64_t fired_trigger_count_ = 0;
   uint64_t withdrawal_count_ = 0;

@@ -176,37 +176,5 @@ TEST(AuditTest, OverdrawnFundOrBudgetIsFound) {
   EXPECT_THAT(check_payment(100, 90), testing::HasSubstr("insurance budget"));
 }
 
-// A long of 100 at 1,000 has a maintenance margin of 2,500.
-TEST(AuditTest, NeedlessDeleveragingIsFound) {
-  for (const int64_t equity : {1'600, 1'700}) {
-    ExchangeModel model{.markets = {{{{.tick_lot_value = 1, .tiers = {{0, 500, 250}}, .oracle_max_age_ms = 1}, 1'000}}},
-                        .accounts = {{0, equity}, {1, initial_balance}}};
-    model.accounts[0].positions[0] = {100, 100'000};
-    model.accounts[1].positions[0] = {-100, -100'000};
-    LiquidationChecker checker(model);
-    const auto apply_fill = [&](Account& account, Side side, FillType type) {
-      const std::vector<TradingEvent> events{FillEvent{std::nullopt, 0, side, type, 1'000 - equity / 100, 100}};
-      EXPECT_EQ(checker.apply_events(account, events), std::nullopt);
-    };
-    apply_fill(model.accounts[0], Side::sell, FillType::liquidation);
-    apply_fill(model.accounts[1], Side::buy, FillType::auto_deleverage);
-    EXPECT_EQ(checker.check_counterparties().has_value(), equity == 1'700);
-  }
-}
-
-// Two asks at different prices, and a liquidation that buys from the worse one.
-TEST(AuditTest, LiquidationThatPassesOverBetterOrderIsFound) {
-  ExchangeModel model{.markets = {{{{.tick_lot_value = 1, .tiers = {{0, 500, 250}}, .oracle_max_age_ms = 1}, 100}}},
-                      .accounts = {{0, initial_balance}}};
-  Account& maker = model.accounts[0];
-  model.insert_order(maker, {.id = 1, .side = Side::sell, .price = 100, .size = 5});
-  model.insert_order(maker, {.id = 2, .side = Side::sell, .price = 101, .size = 5});
-  LiquidationChecker checker(model);
-  const std::vector<TradingEvent> events{FillEvent{2, 0, Side::sell, FillType::maker, 101, 5}};
-  EXPECT_EQ(checker.apply_events(maker, events), std::nullopt);
-  EXPECT_THAT(checker.check_priority().value_or(""), testing::HasSubstr("passed over order 1"));
-  EXPECT_THAT(checker.check_counterparties().value_or(""), testing::HasSubstr("lacks a side"));
-}
-
 }  // namespace
 }  // namespace tuvalo::audit

@@ -36,6 +36,15 @@ bool allows_isolated_growth(const MarketRisk& market, const Position& before, co
          divide_ceiling(Int128{planned.fill.fee} * std::abs(before.size), planned.fill.size);
 }
 
+// Whether a bankrupt cross group repays as much of its deficit as the loss of the closed lots explains.
+bool repays_deficit(const MarketRisk& market, const Exposure& before, const PlannedFill& planned) {
+  if (before.margin.equity >= 0 || before.position.is_isolated || !market.isolates_losses) return true;
+  const auto loss = market.compute_recent_loss(before.position);
+  const int64_t size = std::abs(before.position.size);
+  return (planned.exposure.margin.equity - before.margin.equity) * size >=
+         std::min(-before.margin.equity, loss[0] + loss[1] + loss[2] + loss[3]) * std::min(planned.fill.size, size);
+}
+
 }  // namespace
 
 void Margin::add_share(const Margin& share, int sign) {
@@ -91,13 +100,27 @@ Int128 MarketRisk::compute_daily_gain(int64_t size) const {
   return gain;
 }
 
+Int128 MarketRisk::compute_net_profit(const Position& position) const {
+  return compute_notional(mark, position.size) - position.cost -
+         divide_ceiling(position.size * (funding_index - position.funding_index), ppb_scale);
+}
+
+std::array<Int128, 4> MarketRisk::compute_recent_loss(const Position& position) const {
+  Int128 loss = 0;
+  for (const auto& [height, old_mark] : replaced_marks)
+    loss = std::max(loss, compute_notional(old_mark - mark, position.size));
+  if (state == MarketState::paused) return {0, 0, loss};
+  const Int128 entry_loss = std::max<Int128>(-compute_net_profit(position), 0);
+  const Int128 part = std::min(entry_loss, loss);
+  return {part, loss - part, 0, entry_loss - part};
+}
+
 Margin MarketRisk::compute_own_margin(const Position& position) const {
-  const Int128 funding = divide_ceiling(position.size * (funding_index - position.funding_index), ppb_scale);
   const Int128 profit = compute_notional(mark, position.size) - position.cost;
   Int128 reserve = compute_deficit_reserve(position.size);
   if (reserves_profit) reserve = std::max({reserve, profit, compute_daily_gain(position.size)});
-  return {position.isolated_margin + profit - funding, compute_initial_margin(position.size, position.leverage),
-          compute_maintenance_margin(position.size), reserve};
+  return {position.isolated_margin + compute_net_profit(position),
+          compute_initial_margin(position.size, position.leverage), compute_maintenance_margin(position.size), reserve};
 }
 
 Margin MarketRisk::compute_share(const Position& position) const {
@@ -139,6 +162,7 @@ PlannedFill plan_fill(const MarketRisk& market, const Exposure& before, const Fi
   planned.is_allowed = position.is_isolated && has_grown
                            ? allows_isolated_growth(market, before.position, planned)
                            : before.get_group_margin(market).allows_change(planned.exposure.get_group_margin(market));
+  planned.is_allowed &= repays_deficit(market, before, planned);
   return planned;
 }
 

@@ -1,6 +1,8 @@
 // The arithmetic of docs/trading-rules.md: marks, margin, funding and the effect of a fill.
 #pragma once
 
+#include <deque>
+
 #include "audit/chain_types.hpp"
 
 namespace tuvalo::audit {
@@ -10,6 +12,7 @@ using Int128 = __int128;
 inline constexpr int64_t one_usd = 1'000'000;
 inline constexpr int64_t bps_scale = 10'000;
 inline constexpr int64_t ppb_scale = 1'000'000'000;
+inline constexpr int64_t ratio_scale = 1 << 20;  // Of ratios that are only compared.
 inline constexpr uint32_t liquidation_fee_ppm = 10'000;
 
 // Both take a positive `divisor`.
@@ -29,12 +32,14 @@ struct Position {
   Int128 funding_index = 0;
   std::array<int64_t, 2> open_sizes{};  // By side, without reduce-only orders.
   int64_t isolated_margin = 0;
+  std::optional<int64_t> review_level{};
   uint16_t leverage = 0;  // Zero for the highest.
   bool is_isolated = false;
   bool is_liquidating = false;  // For an isolated position.
 
   bool has_settings() const { return leverage != 0 || is_isolated; }
   Group get_group(MarketId market) const { return is_isolated ? Group(market) : std::nullopt; }
+  Side get_side() const { return size > 0 ? Side::buy : Side::sell; }
   int64_t get_closable_size(Side side) const { return std::max<int64_t>(-get_sign(side) * size, 0); }
 };
 
@@ -70,10 +75,11 @@ struct MarketRisk {
   MarketState state = MarketState::trading;
   bool awaits_report = false;  // Since the end of a pause.
   bool reserves_profit = false;
-  bool isolates_losses = false;       // From version 3, no fill refills an isolated position.
+  bool isolates_losses = false;       // From version 3, no fill moves a loss to another position.
   std::array<Deficit, 2> deficits{};  // Of the longs, then the shorts.
   // The lowest and highest replaced mark of each of the last two days with a report.
   std::array<std::optional<std::pair<int64_t, int64_t>>, 2> daily_marks{};
+  std::deque<std::pair<Height, int64_t>> replaced_marks{};  // Recent ones, each with the height that replaced it.
 
   bool is_settled() const { return state == MarketState::settled; }
   // Whether the mark may value a position that is closed by force.
@@ -100,6 +106,11 @@ struct MarketRisk {
     return std::min(deficit.total, deficit.max_per_lot * std::abs(size));
   }
   Int128 compute_daily_gain(int64_t size) const;
+  // Since entry, net of unsettled funding.
+  Int128 compute_net_profit(const Position& position) const;
+  // The part that is also a loss since entry, the rest, and all of it for a paused market. Then the older loss since
+  // entry.
+  std::array<Int128, 4> compute_recent_loss(const Position& position) const;
   // `position` as a margin group of its own, without its orders.
   Margin compute_own_margin(const Position& position) const;
   // What `position` adds to its account's cross margin, cash aside.

@@ -76,6 +76,7 @@ Decision change_settings(ExchangeModel& model, Account& account, const TransferI
   }
   position.isolated_margin += action.amount;
   model.add_cash(account, -action.amount);
+  model.queue_review(account);
   store_settings(model, account, action.market, position);
   return {};
 }

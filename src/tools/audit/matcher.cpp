@@ -88,11 +88,11 @@ Decision Matcher::apply_action(Account& account, const TradingAction& action) {
 }
 
 Matcher::Step Matcher::plan_step(const RestingOrder& taker, const Exposure& taker_exposure, const RestingOrder& maker,
-                                 const Exposure& maker_exposure, bool is_same_account) const {
+                                 const Exposure& maker_exposure, std::optional<CancelReason> maker_end) const {
   int64_t size = std::min(taker.size, maker.size);
   if (taker.is_reduce_only) size = std::min(size, taker_exposure.position.get_closable_size(taker.side));
   if (size == 0) return {.taker_end = CancelReason::reduce_only};
-  if (is_same_account) return {.maker_end = CancelReason::self_trade};
+  if (maker_end) return {.maker_end = maker_end};
   if (maker.is_reduce_only) size = std::min(size, maker_exposure.position.get_closable_size(maker.side));
   if (size == 0) return {.maker_end = CancelReason::reduce_only};
 
@@ -115,20 +115,21 @@ Matcher::Step Matcher::plan_step(const RestingOrder& taker, const Exposure& take
 
 bool Matcher::can_fill_completely(Account& account, RestingOrder order, int64_t& step_budget) {
   const Market& market = model_.markets[order.market];
-  std::map<TraderIndex, Exposure> exposures{{account.trader, model_.get_exposure(account, order.market)}};
+  std::map<TraderIndex, Exposure> exposures{{account.index, model_.get_exposure(account, order.market)}};
   for (const auto& [priority, key] : market.books[get_index(get_opposite(order.side))]) {
     Account& owner = model_.accounts[key.first];
     const RestingOrder& maker = owner.orders.at(key.second);
     if (!is_within_limit(order, maker.price) || step_budget-- == 0) return false;
-    Exposure& exposure = exposures.try_emplace(owner.trader, model_.get_exposure(owner, order.market)).first->second;
-    const Step step = plan_step(order, exposures[account.trader], maker, exposure, &owner == &account);
+    Exposure& exposure = exposures.try_emplace(owner.index, model_.get_exposure(owner, order.market)).first->second;
+    const Step step = plan_step(order, exposures[account.index], maker, exposure,
+                                find_maker_end(model_, account, owner, order.market));
     if (step.taker_end) return false;
     if (step.maker_end) {
       if (!maker.is_reduce_only) exposure.add_open_size(market, maker.side, -maker.size);
       continue;
     }
     exposure = step.maker.exposure;
-    exposures[account.trader] = step.taker.exposure;
+    exposures[account.index] = step.taker.exposure;
     order.size -= step.taker.fill.size;
     if (order.size == 0) return true;
   }
@@ -141,8 +142,9 @@ std::optional<CancelReason> Matcher::match_order(Account& account, RestingOrder&
     --step_budget;
     const auto [trader, id] = model_.markets[order.market].books[get_index(get_opposite(order.side))].begin()->second;
     Account& owner = model_.accounts[trader];
-    const Step step = plan_step(order, model_.get_exposure(account, order.market), owner.orders.at(id),
-                                model_.get_exposure(owner, order.market), &owner == &account);
+    const Step step =
+        plan_step(order, model_.get_exposure(account, order.market), owner.orders.at(id),
+                  model_.get_exposure(owner, order.market), find_maker_end(model_, account, owner, order.market));
     if (step.taker_end) return step.taker_end;
     if (step.maker_end) {
       model_.cancel_order(owner, id, *step.maker_end);
@@ -182,7 +184,7 @@ Decision Matcher::check_fill_or_kill(Account& account, const RestingOrder& order
 Decision Matcher::enter_order(Account& account, const PlaceOrder& action) {
   const RestingOrder order = make_entering_order(model_, action);
   const bool is_new = action.trigger == TriggerType::none;
-  if (is_new && can_rest(action) && switches_.has_fired_lately(account.trader, action.market))
+  if (is_new && can_rest(action) && switches_.has_fired_lately(account.index, action.market))
     return TradingRefusal::dead_man_switch_fired;
   if (is_new && must_wait_for_liquidation(model_, order)) return TradingRefusal::liquidation_pending;
   if (can_rest(action)) {
@@ -210,12 +212,14 @@ Decision Matcher::apply(Account& account, const PlaceOrder& action) {
   if (const Decision refusal = check_fields(model_, action)) return refusal;
   if (is_id_used(account, action.client_order_id)) return TradingRefusal::duplicate_client_order_id;
   if (account.blocked_ids.contains(action.client_order_id)) return TradingRefusal::cancelled_before_arrival;
-  if (model_.version > 2 && switches_.has_fired_lately(account.trader, action.market))
+  if (model_.version > 2 && switches_.has_fired_lately(account.index, action.market))
     return TradingRefusal::dead_man_switch_fired;
   const Decision refusal =
       action.trigger == TriggerType::none ? enter_order(account, action) : place_trigger(account, action);
-  if (!refusal) add_used_id(account, action.client_order_id, model_.version);
-  return refusal;
+  if (refusal) return refusal;
+  add_used_id(account, action.client_order_id, model_.version);
+  ++model_.removal_budget;
+  return {};
 }
 
 Decision Matcher::apply(Account& account, const ModifyOrder& action) {
@@ -228,6 +232,8 @@ Decision Matcher::apply(Account& account, const ModifyOrder& action) {
   if (const Decision refusal = check_fields(model_, {order.id, order.market, order.side, order.price, order.size}))
     return refusal;
   const bool keeps_priority = order.price == old_order.price && order.size < old_order.size;
+  if (!keeps_priority && model_.version > 2 && switches_.has_fired_lately(account.index, order.market))
+    return TradingRefusal::dead_man_switch_fired;
   if (must_wait_for_liquidation(model_, order)) return TradingRefusal::liquidation_pending;
   if (const Decision refusal = keeps_priority ? Decision() : check_entry(model_, account, order, old_order.size))
     return refusal;
@@ -270,7 +276,7 @@ Decision Matcher::apply(Account& account, const CancelOrder& action) {
           ? model_.version > 2 && blocked->second < model_.height
           : !is_id_used(account, id) && account.blocked_ids.size() < max_account_blocked_count) {
     account.blocked_ids[id] = model_.height;
-    blocked_ids_.push_back({model_.height, account.trader, id});
+    blocked_ids_.push_back({model_.height, account.index, id});
   }
   return TradingRefusal::unknown_order;
 }
@@ -285,6 +291,9 @@ Decision Matcher::apply(Account& account, const SetDeadManSwitch& action) {
 }
 
 void Matcher::fire_trigger(Account& account, uint64_t id) {
+  if (model_.remove_cancelled_trigger(account, id)) return;
+  if (model_.version > 2 && model_.has_expired_switch(account, account.triggers.at(id).order.market))
+    return model_.cancel_trigger(account, id, CancelReason::dead_man_switch);
   const PlaceOrder order = model_.fire_trigger(account, id);
   if (const Decision refusal = enter_order(account, order))
     model_.emit_event(account,
@@ -298,8 +307,8 @@ int64_t Matcher::fire_account_triggers(Account& account) {
   for (const auto& [id, trigger] : triggers) {
     const PlaceOrder& order = trigger.order;
     const Market& market = model_.markets[order.market];
-    if (!account.triggers.contains(id) || !market.is_active(model_.time_ms) || !trigger.is_reached(market.mark))
-      continue;
+    const bool exists = account.triggers.contains(id) || account.cancelled_triggers.contains(id);
+    if (!exists || !market.is_active(model_.time_ms) || !trigger.is_reached(market.mark)) continue;
     const Exposure exposure = model_.get_exposure(account, order.market);
     const bool only_reduces = exposure.position.get_closable_size(order.side) >= (order.reduce_only ? 1 : order.size);
     if (!market.is_suspended(model_.time_ms) || (only_reduces && exposure.get_group_margin(market).is_under_water()))

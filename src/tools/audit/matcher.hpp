@@ -49,7 +49,7 @@ class Matcher {
   int64_t fire_market_triggers(const Market& market, int64_t max_count);
 
   Step plan_step(const RestingOrder& taker, const Exposure& taker_exposure, const RestingOrder& maker,
-                 const Exposure& maker_exposure, bool is_same_account) const;
+                 const Exposure& maker_exposure, std::optional<CancelReason> maker_end) const;
   bool can_fill_completely(Account& account, RestingOrder order, int64_t& step_budget);
   Decision check_fill_or_kill(Account& account, const RestingOrder& order);
   // Returns the reason why the rest of `order` must end, if any.

@@ -1,6 +1,7 @@
 // Each PlantedTrade test runs once honestly and once with a planted violation, which the auditor must name.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
+
+#include <numeric>
 
 #include "audit/exchange_chain_testing.hpp"
 
@@ -15,25 +16,18 @@ class ScriptedChain : public testing::Test, public ExchangeChain {
     for (MarketId market = 0; market < market_count; ++market) set_price(10'000, market);
   }
 
-  void set_price(int64_t price, MarketId market = 0) {
-    EXPECT_TRUE(exchange_.set_oracle_price(market, protocol::Price(price)));
-    result_.public_result.oracle_prices.push_back({market, price});
-  }
-
-  // A positive `size` buys.
-  PlaceOrder make_order(int64_t size, int64_t price, MarketId market = 0) {
-    return {++last_id_, market, size > 0 ? Side::buy : Side::sell, price, std::abs(size)};
-  }
-
-  void execute_trade(TraderIndex buyer, TraderIndex seller, int64_t size, MarketId market = 0) {
-    apply_order(seller, make_order(-size, 10'000, market));
-    apply_order(buyer, make_order(size, 10'000, market));
-  }
-
   // If traders 0 and 1 were equal before the block, this gives the chain on which trader 1 registered first.
   void swap_first_traders() {
     for (const TraderIndex trader : {0, 1}) reported_balances_[trader] = exchange_.get_balance(1 - trader).value;
     std::swap(updates_[0], updates_[1]);
+  }
+
+  // Tells the auditor that trader 1 registered first. Call it before the first block ends.
+  void swap_registrations() {
+    InitialAccounts accounts{trader_count, initial_balance, std::vector<TraderIndex>(trader_count)};
+    std::iota(accounts.registration_order.begin(), accounts.registration_order.end(), 0);
+    std::swap(accounts.registration_order[0], accounts.registration_order[1]);
+    checker_.emplace(get_genesis(), accounts, findings_);
   }
 
   void use_odd_ids() {
@@ -42,7 +36,7 @@ class ScriptedChain : public testing::Test, public ExchangeChain {
 
   void advance_block() {
     end_block();
-    check_block(checker_);
+    check_block(*checker_);
     begin_block(50, 3);
   }
 
@@ -54,37 +48,9 @@ class ScriptedChain : public testing::Test, public ExchangeChain {
   }
 
   Findings findings_;
-  FillChecker checker_{get_genesis(), {trader_count, initial_balance}, findings_};
-  uint64_t last_id_ = 0;
+  std::optional<FillChecker> checker_{std::in_place, get_genesis(), InitialAccounts{trader_count, initial_balance},
+                                      findings_};
 };
-
-TEST_F(ScriptedChain, KnownIssueT8TiedLiquidationsAreNotRecomputed) {
-  for (const TraderIndex trader : {0, 1}) execute_trade(trader, trader + 2, 9'000);
-  apply_order(4, make_order(100, 9'200));
-  advance_block();
-  set_price(9'200);
-  end_block();
-  swap_first_traders();
-  check_block(checker_);
-  checker_.finish(true);
-  ASSERT_THAT(findings_.get_messages(), testing::IsEmpty());
-  const uint64_t fill_count = findings_.get_count("liquidation_fills_not_recomputed");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(fill_count, 0) << "T8: fills were taken from the updates", "T8: ");
-}
-
-TEST_F(ScriptedChain, TiedRanksAreRecomputedInEitherOrder) {
-  for (const TraderIndex trader : {0, 1}) execute_trade(trader + 2, trader, 4'000);
-  apply_order(2, Withdraw{500 * one_usd});
-  advance_block();
-  set_price(8'700);
-  end_block();
-  swap_first_traders();
-  check_block(checker_);
-  checker_.finish(true);
-  EXPECT_THAT(findings_.get_messages(), testing::IsEmpty());
-  EXPECT_EQ(findings_.get_count("auto_deleverage_fills"), 1);
-  EXPECT_EQ(findings_.get_count("liquidation_fills_not_recomputed"), 0);
-}
 
 class PlantedTrade : public ScriptedChain, public testing::WithParamInterface<bool> {
  protected:
@@ -93,7 +59,7 @@ class PlantedTrade : public ScriptedChain, public testing::WithParamInterface<bo
   // Call it after end_block().
   void expect_violation_if_planted(const std::string& expected_text) {
     ASSERT_THAT(findings_.get_messages(), testing::IsEmpty());
-    check_block(checker_);
+    check_block(*checker_);
     if (is_planted()) {
       EXPECT_THAT(findings_.get_messages(), testing::ElementsAre(testing::HasSubstr(expected_text)));
     } else {
@@ -102,6 +68,66 @@ class PlantedTrade : public ScriptedChain, public testing::WithParamInterface<bo
   }
 };
 INSTANTIATE_TEST_SUITE_P(Audit, PlantedTrade, testing::Bool());
+
+TEST_P(PlantedTrade, TiedLiquidationsOutOfOrder) {
+  if (!is_planted()) swap_registrations();
+  for (const TraderIndex trader : {0, 1}) execute_trade(trader, trader + 2, 9'000);
+  apply_order(4, make_order(100, 9'200));
+  advance_block();
+  set_price(9'200);
+  end_block();
+  swap_first_traders();
+  expect_violation_if_planted("for trader 0, expected event 1");
+}
+
+TEST_P(PlantedTrade, TiedRanksOutOfOrder) {
+  if (!is_planted()) swap_registrations();
+  for (const TraderIndex trader : {0, 1}) execute_trade(trader + 2, trader, 4'000);
+  apply_order(2, Withdraw{500 * one_usd});
+  advance_block();
+  set_price(8'700);
+  end_block();
+  swap_first_traders();
+  expect_violation_if_planted("for trader 0, expected event 0");
+  checker_->finish(false);
+  EXPECT_EQ(findings_.get_count("auto_deleverage_fills"), is_planted() ? 0 : 1);
+}
+
+// At 9,120, the equity of 208 USD is above two-thirds of the maintenance margin of 285.
+TEST_P(PlantedTrade, NeedlessDeleveraging) {
+  execute_trade(0, 1, 9'000);
+  advance_block();
+  protocol::MarketParameters parameters = genesis_.markets[0];
+  if (is_planted()) parameters.tiers[1].maintenance_margin_bps = 900;
+  ASSERT_TRUE(exchange_.update_market(0, parameters));
+  set_price(9'120);
+  end_block();
+  std::get<LiquidationEvent>(updates_[0].events.at(0)).maintenance_margin = 285'400'000;
+  expect_violation_if_planted("for trader 0, event 1");
+}
+
+TEST_P(PlantedTrade, LiquidationThatPassesOverABetterOrder) {
+  execute_trade(0, 1, 9'000);
+  for (const int64_t price : {9'100, 9'101}) apply_order(2, make_order(2'000, price));
+  advance_block();
+  if (is_planted()) {
+    ASSERT_TRUE(exchange_.apply(2, protocol::CancelOrder{last_id_, 0}));
+    ++collected_count_;
+  }
+  set_price(9'200);
+  end_block();
+  expect_violation_if_planted("for trader 0, expected event 1");
+}
+
+TEST_P(PlantedTrade, LiquidationThatLacksASide) {
+  execute_trade(0, 1, 9'000);
+  apply_order(2, make_order(2'000, 9'100));
+  advance_block();
+  set_price(9'200);
+  end_block();
+  if (is_planted()) updates_[2].events.clear();
+  expect_violation_if_planted("for trader 2, expected event 0");
+}
 
 TEST_P(PlantedTrade, AmendmentThatIgnoresTheFilledSize) {
   apply_order(0, make_order(100, 10'000));

@@ -13,8 +13,6 @@ struct Treasury {
   Int128 funding_remainder = 0;  // In 10^-9 micro-USD.
   Int128 min_net_deposits = 0;   // As if the validators had taken every fee.
   std::map<MarketId, Int128> drawn_amounts{};
-  // By how much the fund, the bad debt and the drawn amounts may be wrong, after trades whose order no update showed.
-  Int128 max_error = 0;
 
   // Returns the rest of `amount`.
   Int128 repay_debt(Int128 amount) {

@@ -1,6 +1,10 @@
 #include "devnet/funding.hpp"
 
 #include <condition_variable>
+#include <fstream>
+#include <iterator>
+#include <map>
+#include <set>
 #include <sstream>
 
 #include "client/client.hpp"
@@ -11,6 +15,7 @@ namespace tuvalo::devnet {
 namespace {
 
 constexpr Duration progress_timeout = 120s;
+constexpr std::string_view registration_order_name = "registration-order";
 
 // Registers traders in groups over one connection. A group shares an expiry and is resolved before the next is sent, so
 // one that the chain takes only in part loses a suffix, and the order of accounts stays that of the traders.
@@ -39,6 +44,15 @@ class Registrar final : public client::Listener {
       report_time = std::chrono::steady_clock::now() + 2s;
     }
     return {};
+  }
+
+  // Returns nothing if it is ascending, or if an earlier run registered a trader.
+  std::vector<uint32_t> list_reordered_traders() const {
+    std::vector<uint32_t> traders;
+    traders.reserve(registrations_.size());
+    for (const auto& [position, trader] : registrations_) traders.push_back(trader);
+    if (traders.size() < keys_.size() || std::ranges::is_sorted(traders)) traders.clear();
+    return traders;
   }
 
  private:
@@ -96,6 +110,7 @@ class Registrar final : public client::Listener {
 
   void on_saved(const client::OrderRef& order, const client::Saved& saved) override {
     const std::optional<protocol::Refusal>& refusal = saved.outcome.refusal;
+    if (!refusal) registrations_[{saved.update.height, saved.outcome.position}] = order.tag;
     const bool is_registered = !refusal || *refusal == protocol::Refusal(protocol::ActionRefusal::already_registered);
     resolve_order(order, is_registered ? std::nullopt : std::optional(get_name(*refusal)));
   }
@@ -109,6 +124,7 @@ class Registrar final : public client::Listener {
   const std::vector<crypto::TraderKeys>& keys_;
   std::shared_ptr<client::Client> client_;
   std::vector<bool> is_registered_ = std::vector<bool>(keys_.size());
+  std::map<std::pair<protocol::Height, uint32_t>, uint32_t> registrations_;  // By their position on the chain.
   size_t next_index_ = 0;
   size_t login_count_ = 0;
   size_t group_size_ = 4 * min_group_size;
@@ -144,8 +160,12 @@ Result<> open_accounts(const Devnet& devnet, Feeder& feeder, uint32_t first_inde
   Result<> result = registrar.start(options, runtime.get_clock());
   if (result) result = registrar.wait_until_registered(progress);
   runtime.stop();
-  if (result) progress << fmt::format("funded and registered {} traders\n", keys.size());
-  return result;
+  TUVALO_TRY(result);
+  progress << fmt::format("funded and registered {} traders\n", keys.size());
+  const std::vector<uint32_t> traders = registrar.list_reordered_traders();
+  if (traders.empty()) return {};
+  return launch::replace_text_file(devnet.directory / registration_order_name,
+                                   fmt::format("{}\n", fmt::join(traders, "\n")));
 }
 
 }  // namespace
@@ -154,6 +174,19 @@ Result<> fund_traders(const Devnet& devnet, std::ostream& progress) {
   const std::unique_ptr<Feeder> feeder = TUVALO_TRY(Feeder::create(devnet));
   feeder->set_prices({});
   return open_accounts(devnet, *feeder, 0, devnet.header.trader_count, progress);
+}
+
+Result<std::vector<uint32_t>> read_registration_order(const Devnet& devnet) {
+  const Path path = devnet.directory / registration_order_name;
+  if (std::error_code error; !std::filesystem::exists(path, error)) return {};
+  std::ifstream input(path);
+  std::vector<uint32_t> traders(std::istream_iterator<uint32_t>(input), {});
+  const std::set<uint32_t> distinct_traders(traders.begin(), traders.end());
+  const uint32_t count = devnet.header.trader_count;
+  if (traders.size() != count || distinct_traders.size() != count ||
+      distinct_traders.lower_bound(count) != distinct_traders.end())
+    return make_error("{} must list each of the {} trader indexes once", path.string(), count);
+  return traders;
 }
 
 Result<crypto::TraderKeys> fund_personal_account(const Devnet& devnet) {

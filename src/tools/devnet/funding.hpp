@@ -11,8 +11,12 @@ namespace tuvalo::devnet {
 // order. It waits for a chain that is still starting, and running it again changes nothing.
 [[nodiscard]] Result<> fund_traders(const Devnet& devnet, std::ostream& progress);
 
-// Does the same for the devnet's personal account, which has no trader index and so is never used by a load. Returns
-// its keys.
+// The traders' indexes in the order in which the chain registered them, which breaks its ties. Empty unless
+// fund_traders() saw a failover change that order.
+[[nodiscard]] Result<std::vector<uint32_t>> read_registration_order(const Devnet& devnet);
+
+// Does what fund_traders() does for the devnet's personal account, which has no trader index and so is never used by a
+// load. Returns its keys.
 [[nodiscard]] Result<crypto::TraderKeys> fund_personal_account(const Devnet& devnet);
 
 // Has every validator attest a new deposit, and returns once the chain has credited it.

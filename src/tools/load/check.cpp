@@ -3,7 +3,7 @@
 #include <thread>
 
 #include "audit/audit.hpp"
-#include "devnet/devnet.hpp"
+#include "devnet/funding.hpp"
 #include "net/http.hpp"
 
 namespace tuvalo::load {
@@ -97,6 +97,7 @@ Result<> run_check(const CheckOptions& options, std::ostream& output, std::ostre
                              .catch_up_timeout = std::chrono::seconds(options.catch_up_timeout_seconds),
                              .clock_tolerance_ms = options.clock_tolerance_ms,
                              .is_strict = options.is_strict};
+  inputs.accounts.registration_order = TUVALO_TRY(devnet::read_registration_order(devnet));
   audit::Findings findings;
   try {
     if (options.reads_path) inputs.reads = audit::load_read_log(*options.reads_path);

@@ -1,0 +1,12 @@
+# X40: a paused market's traders still paid for another market's loss
+
+**Found by** an independent tester (a model). In three variants of [X34](x34-kept-profit-hides-other-loss.md), a bystander lost up to 5,035 USD at its entry price.
+
+**Cause.** A settlement price did not count as the correction of a kept mark. A loss that closed during the pause was cash, so the fall from the wrong mark bore it. An older loss was charged to
+whoever held the other side, even a later buyer.
+
+**Fix.** A settlement price corrects a kept mark as a report does. The bound of [X38](x38-stop-moves-deficit.md) leaves out profit that existed only at the kept mark, and charges an older loss only to a holder's own profit.
+
+**Tests.** `Deficit.SettlementCorrectsAKeptMarkAsAResumptionDoes`, `LossThatClosedInAPauseIsWrittenOff` and `OlderLossCostsALaterBuyerNothing` failed before the change. The tester's three variants pass.
+
+**Cost.** If the winner has closed during the pause, the fund pays, or bad debt stops withdrawals.
