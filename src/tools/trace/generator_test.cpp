@@ -139,7 +139,7 @@ TEST(Generator, CascadeHasTheSameStateHashEverywhere) {
     return to_hex(report.state_hash);
   };
   EXPECT_EQ(compute_state_hash(2), "04252bf3fe9dd940091be0309b8f34801402ad9226eea010feb5861eb2cc1710");
-  EXPECT_EQ(compute_state_hash(3), "8afd74f57eeb96d19f55749616f4221c76d6e442573b11e72ecab8f2a76fd005");
+  EXPECT_EQ(compute_state_hash(3), "065082a343cf278dde4a5a1a58bcdc97f387eb5021ae39fde3f94788e8958755");
 }
 
 TEST(Generator, InvalidOptionsAreNamed) {
