@@ -36,6 +36,8 @@ void start_epoch(StateData& state, const Block& block, Effects& effects) {
   const CommitteePtr previous = std::exchange(state.committee, *committee);
   StakingContext starting = make_context(state, block.height, effects);
   state.operators.staking.start_epoch(*previous, starting);
+  if (previous->get_version() < 3 && state.committee->get_version() >= 3)
+    state.operators.schedule.suspend_paused_settlements(state.exchange);
   state.oracle.remove_non_members(*state.committee);
   state.deposits.remove_non_members(*state.committee);
 }

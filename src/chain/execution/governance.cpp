@@ -34,6 +34,13 @@ bool has_other_value(const Change& first, const Change& second) {
 
 // Whether the proposals set one thing to different values.
 bool are_rivals(const Proposal& first, const Proposal& second) {
+  // A proposal of version 2 names every key.
+  if (const auto* parameters = std::get_if<ChainParameters>(&first))
+    return are_rivals(ChangeParameters{list_values(*parameters)}, second);
+  if (const auto* market = std::get_if<SetMarket>(&first)) {
+    const MarketParameters& parameters = market->parameters;
+    return are_rivals(ChangeMarket{parameters.name, list_values(parameters), parameters.tiers}, second);
+  }
   if (first.index() != second.index() || first == second) return false;
   if (const auto* change = std::get_if<ChangeParameters>(&first))
     return has_other_value(*change, std::get<ChangeParameters>(second));

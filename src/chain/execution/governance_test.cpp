@@ -45,6 +45,17 @@ class GovernanceTest : public StakingTest {
 class Version2GovernanceTest : public GovernanceTest {
  protected:
   Version2GovernanceTest() : GovernanceTest(2) {}
+
+  // `cast_votes` runs in the last blocks of version 2.
+  void upgrade_after(const std::function<void()>& cast_votes) {
+    pass_proposal(UpgradeProtocol{3});
+    chain.run_blocks(50);
+    cast_votes();
+    for (const int validator : {0, 1, 2, 3})
+      run_record(VersionReport{chain.state.get_height(), 3}, make_consensus_key(validator));
+    chain.run_to_next_epoch();
+    ASSERT_EQ(get_view().epoch.get_version(), 3);
+  }
 };
 
 TEST_F(GovernanceTest, ALateVoteOpensNothing) {
@@ -314,18 +325,36 @@ TEST_F(Version2GovernanceTest, StakeIsReleasedWithinARaisedEvidenceWindow) {
   EXPECT_EQ(run_evidence_after_release(parameters), "ok");
 }
 
+TEST_F(Version2GovernanceTest, AfterTheUpgradeASettlementWaitsForAnEarlierPause) {
+  upgrade_after([&] {
+    pass_state(MarketState::settled);
+    pass_state(MarketState::paused);
+  });
+  EXPECT_EQ(get_state_after(40), MarketState::paused);
+  pass_state(MarketState::trading);
+  EXPECT_EQ(get_state_after(25), MarketState::settled);
+}
+
+TEST_F(Version2GovernanceTest, AfterTheUpgradeACorrectionClosesEarlierProposals) {
+  upgrade_after([&] {
+    ChainParameters parameters = get_view().parameters;
+    parameters.slash_bps = 4'000;
+    ASSERT_EQ(run_request(0, CastVote{parameters}, 500), "ok");
+    ASSERT_EQ(run_request(0, CastVote{SetMarket{{.name = "BTCUSDC", .taker_fee_ppm = 4'000}}}, 500), "ok");
+  });
+  pass_proposal(make_change("slash_bps", 400));
+  pass_proposal(ChangeMarket{"BTCUSDC", {{"taker_fee_ppm", 400}}});
+  EXPECT_THAT(get_view().open_proposals, IsEmpty());
+}
+
 TEST_F(Version2GovernanceTest, OpenAndScheduledProposalsSurviveTheUpgrade) {
   EXPECT_THAT(run_request(0, CastVote{make_change("slash_bps", 600)}), HasSubstr("no such proposal"));
-  pass_proposal(UpgradeProtocol{3});
-  chain.run_blocks(50);
   ChainParameters parameters = get_view().parameters;
   parameters.slash_bps = 600;
-  for (const int voter : {0, 1, 2}) EXPECT_EQ(run_request(voter, CastVote{parameters}), "ok");
-  pass_proposal(SetMarket{{.name = "BTCUSDC", .taker_fee_ppm = 400}});
-  for (const int validator : {0, 1, 2, 3})
-    run_record(VersionReport{chain.state.get_height(), 3}, make_consensus_key(validator));
-  chain.run_to_next_epoch();
-  ASSERT_EQ(get_view().epoch.get_version(), 3);
+  upgrade_after([&] {
+    for (const int voter : {0, 1, 2}) EXPECT_EQ(run_request(voter, CastVote{parameters}), "ok");
+    pass_proposal(SetMarket{{.name = "BTCUSDC", .taker_fee_ppm = 400}});
+  });
   ASSERT_EQ(get_view().scheduled_proposals.size(), 1);
   EXPECT_EQ(run_request(3, CastVote{make_change("slash_bps", 600)}), "ok");
   EXPECT_EQ(get_state_after(30), MarketState::trading);

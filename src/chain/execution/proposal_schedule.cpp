@@ -169,6 +169,16 @@ void ProposalSchedule::add_proposal(const ScheduledProposal& passed, const excha
   add_state_change(passed.effective_height, *change, exchange);
 }
 
+void ProposalSchedule::suspend_paused_settlements(const exchange::Exchange& exchange) {
+  for (const ScheduledProposal& entry : entries_) {
+    const auto* change = std::get_if<SetMarketState>(&entry.proposal);
+    if (change == nullptr || change->state != MarketState::settled) continue;
+    const bool uses_kept_mark =
+        change->settlement_price.value == 0 && exchange.get_market_status(change->market).state == MarketState::paused;
+    if (uses_kept_mark || is_paused(change->market, exchange)) suspended_settlements.insert(change->market);
+  }
+}
+
 void ProposalSchedule::on_price_reported(MarketId market, const exchange::Exchange& exchange) {
   if (suspended_settlements.contains(market) && !is_paused(market, exchange) &&
       exchange.get_market_status(market).state != MarketState::paused) {

@@ -15,6 +15,8 @@ class ProposalSchedule {
 
   void add_proposal(const protocol::ScheduledProposal& passed, const exchange::Exchange& exchange,
                     protocol::ProtocolVersion version);
+  // For the first block of version 3. Version 2 does not record whether a settlement passed before its market's pause.
+  void suspend_paused_settlements(const exchange::Exchange& exchange);
   // Call it when a quorum has fresh reports for `market`.
   void on_price_reported(protocol::MarketId market, const exchange::Exchange& exchange);
   // In the order in which they apply.
