@@ -3,6 +3,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "api/range_endpoints.hpp"
+#include "protocol/signature_checker.hpp"
 #include "storage/format.hpp"
 
 namespace tuvalo::observer {
@@ -44,6 +45,16 @@ bool has_every_epoch(const OutputCounts& counts, const Progress& progress) {
   return true;
 }
 
+// The index names its chain too, but an operator may have deleted it.
+Result<> check_stored_genesis(const ObserverConfig& config, const storage::ResultStore& results) {
+  const auto proof = results.get_epoch_proof(protocol::Epoch(1));
+  if (!proof) return {};
+  const protocol::CommitteePtr committee = TUVALO_TRY(protocol::create_genesis_committee(config.genesis));
+  protocol::SignatureChecker checker;
+  if (protocol::verify_epoch_proof(*committee, *proof, checker)) return {};
+  return make_error("the data directory {} holds a chain with another genesis", config.data_directory.string());
+}
+
 // `positions` are sorted.
 std::vector<std::span<const OutputPosition>> group_by_height(std::span<const OutputPosition> positions) {
   std::vector<std::span<const OutputPosition>> groups;
@@ -72,6 +83,7 @@ Result<std::unique_ptr<Archive>> Archive::open(const ObserverConfig& config, con
   TUVALO_TRY(file_system.sync_directory(index_directory));
   TUVALO_TRY(archive->load_progress(chain_id, config.data_directory));
   archive->results_ = TUVALO_TRY(storage::ResultStore::open(file_system, {config.data_directory / "results"}));
+  TUVALO_TRY(check_stored_genesis(config, *archive->results_));
   archive->log_ = TUVALO_TRY(storage::BatchLog::open(file_system, {body_directory, config.max_body_bytes},
                                                      *archive->progress_.last_block))
                       .log;
@@ -126,6 +138,15 @@ StorageResult<> Archive::put_absent_parts(const VerifiedResult& verified,
   const api::PublishedResult& result = verified.result;
   const Height height = result.block->height;
   const auto is_absent = [&](ResultPart part) { return !results_->get_heights(part).contains(height.value); };
+  if (!is_absent(ResultPart::certificate)) {
+    const auto stored = results_->get_certificate(height);
+    if (stored && stored->header.hash != result.certificate.header.hash) {
+      return make_storage_error(ErrorKind::fatal,
+                                "the stored result of height {} is of another chain or of a FORK: keep this data "
+                                "directory, and start with an empty one",
+                                height);
+    }
+  }
   if (is_absent(ResultPart::block)) {
     TUVALO_TRY(results_->put_block(TUVALO_TRY(storage::log_batches(*log_, result.block, batches))));
   }

@@ -43,5 +43,41 @@ TEST(Archive, FindsAddressesAndMarketChangesAlsoInAnIndexOfAnEarlierRelease) {
   expect_found();
 }
 
+TEST(Archive, AFirstBlockWithoutOutputsIsNotDamaged) {
+  const api::ServedChain chain;
+  TestObserver observer(chain);
+  observer.poll_upstream();
+  ASSERT_EQ(observer.get_height(), protocol::Height(1));
+  require_value(observer.archive->get_results().verify_height(protocol::Height(1)));
+  EXPECT_EQ(observer.archive->find_damaged_height(), std::nullopt);
+}
+
+TEST(Archive, WithoutItsIndexItRefusesAnotherGenesis) {
+  api::ServedChain chain;
+  chain.add_block();
+  TestObserver observer(chain);
+  observer.poll_upstream();
+  observer.config.genesis = api::ServedChain("other").genesis;
+  const auto delete_index = [&] { std::filesystem::remove_all(observer.config.data_directory / "index"); };
+  EXPECT_THAT([&] { observer.restart(delete_index); },
+              testing::ThrowsMessage<std::runtime_error>(HasSubstr("another genesis")));
+}
+
+TEST(Archive, WithoutItsIndexItStopsAtAnotherBranch) {
+  api::ServedChain chain;
+  api::ServedChain branch;
+  chain.add_block();
+  branch.add_block({.dummy_count = 16});
+  const api::PublicApi* upstream = &branch.api;
+  const auto answer_request = [&](const net::HttpRequest& request, net::HttpResponse& response) {
+    response = upstream->answer_request(request);
+  };
+  TestObserver observer(chain.genesis, {api::connect_directly(chain.api, "http://test", answer_request)});
+  observer.poll_upstream();
+  observer.restart([&] { std::filesystem::remove_all(observer.config.data_directory / "index"); });
+  upstream = &chain.api;
+  EXPECT_THAT([&] { observer.poll_upstream(); }, testing::ThrowsMessage<std::runtime_error>(HasSubstr("FORK")));
+}
+
 }  // namespace
 }  // namespace tuvalo::observer

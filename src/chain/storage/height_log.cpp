@@ -148,7 +148,9 @@ StorageResult<HeightLog::Extent> HeightLog::read_extent(uint64_t height) {
   const auto replacement = replacements_.find(height);
   const IndexEntry entry =
       replacement != replacements_.end() ? replacement->second : TUVALO_TRY(read_entry(*opened, height));
-  if (const uint64_t size = TUVALO_TRY(opened->get_size()); entry.size > size || entry.offset > size - entry.size) {
+  const uint64_t size = TUVALO_TRY(opened->get_size());
+  // An empty record does not extend the file to its offset.
+  if (entry.size > 0 && (entry.size > size || entry.offset > size - entry.size)) {
     return make_storage_error(ErrorKind::damaged, "{} is damaged: the record of height {} ends after the file",
                               get_path(height).string(), height);
   }
@@ -187,7 +189,7 @@ StorageResult<> HeightLog::probe_files() {
 StorageResult<Bytes> HeightLog::get_record(uint64_t height) {
   const Extent extent = TUVALO_TRY(find_extent(height));
   Bytes record(extent.size);
-  TUVALO_TRY(forget_if_damaged(height, extent.file->read(extent.offset, record)));
+  if (!record.empty()) TUVALO_TRY(forget_if_damaged(height, extent.file->read(extent.offset, record)));
   if (compute_checksum(record, height) == extent.checksum) return record;
   forget_heights(height, height);
   return make_storage_error(ErrorKind::damaged, "{} is damaged: checksum mismatch at height {}",
