@@ -27,7 +27,7 @@ The store is not backfilled. A validator that skipped a block cannot sign for it
 ## Tests
 
 `SlashingTest.AProcessThatSendsTwoCommitVotesIsDetectedAndSlashed`, `LedgerTest.LeavesOutlastPrunedBodiesAndARestart`, and
-`AbsenceSearchTest.StoredLeavesStandInForAPrunedBatch`, whose scenario was the expected failure. The simulator fails any seed with a broken
+`AbsenceSearchTest.StoredLeavesStandInForAPrunedBatch`, whose scenario was the expected failure. Each fails with its part of the fix taken out. The simulator fails any seed with a broken
 promise that gets no evidence ([T4](t4-simulator-exceptions.md)).
 
 ## Cost

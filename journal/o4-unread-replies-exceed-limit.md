@@ -22,7 +22,7 @@ It is also checked after each eighth of the limit in replies, and such a connect
 
 On real processes the flood peaks at 1.8 to 1.9 GiB, and all of it is returned within 15 s. The allocator's statistics show 1.4 GiB in use: the limit, the eighth between checks, replies that are being built, and rounding
 to size classes. The rest is freed pages that it caches. Reading the code found one more factor of up to two, for other sizes of reply: a queue's segments kept their spare capacity. They now release it, which did not change this flood's peak.
-`FramingTest.ABacklogTakesLittleMoreMemoryThanItsBytes` covers that.
+`FramingTest.ABacklogTakesLittleMoreMemoryThanItsBytes` fails without that.
 
 ## Cost
 

@@ -6,6 +6,6 @@
 
 **Fix.** Peers accept a validator's previous TLS key on a connection that also proves its consensus key. Until that proof, the connection is ignored and displaces no other, so a stolen TLS key is worthless at peers after the rotation.
 
-**Tests.** "a validator that has not switched to its new TLS key still counts toward the quorum" in `tests/key_rotation.test.js`, and `PeerMeshTest.ARetiredTlsKeyConnectsOnlyWithTheConsensusKey`.
+**Tests.** "a validator that has not switched to its new TLS key still counts toward the quorum" in `tests/key_rotation.test.js`, and `PeerMeshTest.ARetiredTlsKeyConnectsOnlyWithTheConsensusKey`. Both fail with the fix taken out.
 
 **Cost.** A firm that never switches is not jailed, although traders cannot reach it. Its log and health check say so.

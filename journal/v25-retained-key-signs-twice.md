@@ -6,6 +6,6 @@
 
 **Fix.** The key is bound to the boot id and to the directory's device and inode, which its lock gives to one process. A machine id would survive a disk image. Elsewhere the node logs how its operator can release the key.
 
-**Tests.** "a copy of the data directory signs with the retained key only at its operator's request" in `tests/key_rotation.test.js`. The tester's script, which failed without the fix, passes.
+**Tests.** "a copy of the data directory signs with the retained key only at its operator's request" in `tests/key_rotation.test.js`. It fails with the fix taken out. The tester's script, which failed without the fix, passes.
 
 **Cost.** A firm that replaces its key early and reboots must create one file before its node votes.

@@ -6,6 +6,6 @@
 
 **Fix.** Of two such validators, the one with the lower key also dials the other's retired key, and requires the same proof.
 
-**Tests.** "a validator that has not switched to its new TLS key still counts toward the quorum" in `tests/key_rotation.test.js` has two of them. The tester's script, which failed without the fix, passes.
+**Tests.** "a validator that has not switched to its new TLS key still counts toward the quorum" in `tests/key_rotation.test.js` has two of them. It fails with the fix taken out. The tester's script, which failed without the fix, passes.
 
 **Cost.** One more failed handshake per dial while a validator runs on its retired key.

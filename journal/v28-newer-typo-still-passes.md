@@ -7,6 +7,6 @@
 **Fix.** In version 3, a vote to settle retracts that validator's votes for other prices. Any other proposal that passes removes its voters' rival votes that expire no later. The state has no time of a vote, so that first missed a
 mistyped vote with a longer lifetime. A correction now shortens it to its own.
 
-**Tests.** `GovernanceTest.ACorrectedVoteForANewerRivalIsRemoved` and `ACorrectedVoteWithALongerLifetimeIsRemoved`. The tester's script, which failed without the fix, passes.
+**Tests.** `GovernanceTest.ACorrectedVoteForANewerRivalIsRemoved` and `ACorrectedVoteWithALongerLifetimeIsRemoved`. Both fail with the fix taken out. The tester's script, which failed without the fix, passes.
 
 **Cost.** A corrected vote can expire sooner than its `--lifetime-blocks`.

@@ -8,6 +8,6 @@
 listener's key after the handshake. One dial per retired key would have let a firm multiply its peers' handshakes ([O8](o8-redials-prolong-a-halt.md)).
 
 **Tests.** `PeerMeshTest.PeersThatHaveMissedSeveralTlsKeyChangesStayConnectedAndReconnect`, which was the expected failure, and `APeerWhoseTlsKeyChangedInJailConnectsWithItsOldKey`. V23's test in
-`tests/key_rotation.test.js` changes one key twice, and fails without the fix. The tester's script passes.
+`tests/key_rotation.test.js` changes one key twice. All three fail with the fix taken out. The tester's script passes.
 
 **Cost.** One key in memory per rotation.

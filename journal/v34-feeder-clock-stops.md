@@ -6,6 +6,6 @@
 
 **Fix.** The feeder uses the nodes' clock ([K12](k12-age-after-suspension.md)). After a gap longer than `max_unchanged_ms`, a changed price without a timestamp is fed from its next change, as after a restart.
 
-**Tests.** `PriceFreshnessTest.AfterASuspensionAPriceCountsFromItsNextChange`, and `SystemClock.IncludesTheTimeForWhichTheHostWasSuspended` for the clock. The tester's script passes. No real host was suspended.
+**Tests.** `PriceFreshnessTest.AfterASuspensionAPriceCountsFromItsNextChange`, which fails without the rule for gaps, and `SystemClock.IncludesTheTimeForWhichTheHostWasSuspended` for the clock. The tester's script passes. No real host was suspended.
 
 **Cost.** After such a gap, a live price waits for one more change.

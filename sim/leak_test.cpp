@@ -165,7 +165,7 @@ class ScriptedRun final : client::Listener {
 
   void record_replies(Host& host) {
     const node::ValidatorConfig config{.genesis = cluster_.genesis};
-    node::ValidatorHttp http(config, *host.validator, get_inline_pool());
+    node::ValidatorHttp http(config, *host.validator, get_inline_pool(), get_inline_pool());
     for (const std::string& target : list_documented_targets(cluster_.checker.get_finalized_height())) {
       const auto responder = std::make_shared<CapturingResponder>();
       http.handle_public_request(make_request(target), responder);

@@ -144,6 +144,16 @@ test("V33: a published address has no wildcard", async () => {
   }
 });
 
+test("V41: sources that differ only in their headers freeze separately", async (context) => {
+  const url = await startServer(context, ({ headers }, response) => response.end(`{"price": ${headers.price ?? 99}}`));
+  const otherSource = [
+    `max_unchanged_ms = 1\n[[sources]]\nname = "other"\nurl = "${url}"\nheaders = [{ name = "price", value = "98" }]`,
+    'prices = [{ market = "BTCUSDC", pointer = "/price", max_unchanged_ms = 1 }]',
+  ];
+  const feeder = await configureFeeder("headers.toml", url, otherSource.join("\n"));
+  await assertFailure(feeder, /source other.*frozen: no change/);
+});
+
 test("C32: keygen --show prints the keys of a validator whose staking key is offline", async () => {
   for (const kind of ["consensus", "tls"]) await runTuvalo("keygen", "--dir", getPath("online"), "--only", kind);
   assert.match(await runTuvalo("keygen", "--dir", getPath("online"), "--show"), /^consensus_key.*\ntls_key.*\n$/);

@@ -1,7 +1,7 @@
 // Key rotations and jailing, as operators, traders and verifiers see them.
 import assert from "node:assert/strict";
 import { existsSync } from "node:fs";
-import { cp, readFile, rename, rm, writeFile } from "node:fs/promises";
+import { cp, readFile, rename, rm, symlink } from "node:fs/promises";
 import { join } from "node:path";
 import { test } from "node:test";
 
@@ -109,13 +109,15 @@ test("a validator that has missed TLS key requests is reached by the peers that 
   await waitUntil("validator 3 is healthy", () => fetchJson(`${validators[3].http_url}/v1/health`));
 });
 
-test("a validator whose TLS key is retired says so in place of its old state", async (context) => {
+test("a validator whose TLS key is retired serves the current state, and degrades the status", async (context) => {
   const { devnet, validators } = await startDevnet(context, "--epoch-blocks", 50);
-  await requestKey(devnet, "tls", 3, validators[0]);
-  await waitUntil("the node names the cause", async () => {
-    const { errors } = await runTuvaloToExit(["stake", "show", "--url", validators[3].http_url]);
-    return /replace tls\.key and restart/.test(errors);
+  const key = await requestKey(devnet, "tls", 3, validators[0]);
+  await waitUntil("its own node shows the key", async () => (await fetchOperator(validators[3], 3))?.tls_key === key);
+  await waitUntil("the status names the cause", async () => {
+    const { exitCode, output } = await runTuvaloToExit(["status", "--url", validators[0].http_url]);
+    return exitCode === 3 && /validator-003 .*replace tls\.key and restart/.test(output);
   });
+  await waitUntil("its feeder can read the markets", () => fetchJson(`${validators[3].http_url}/v1/markets`));
   await installKey(devnet, "tls", validators[3]);
   await waitUntil("the retained key is deleted", () => !hasRetainedKeys(validators[3]));
 });
@@ -160,7 +162,8 @@ test("a copy of the data directory signs with the retained key only at its opera
   await waitUntil("the node refuses the key", async () => /not signing with/.test(await readFile(log_file, "utf8")));
   await devnet.runCommand("down", "--validator", 3);
   assert.doesNotMatch(await readFile(log_file, "utf8"), /signing with its retained copy/);
-  await writeFile(join(data_dir, "use-retained-key"), "");
+  // The node cannot open this, like a file that another user owns.
+  await symlink("absent", join(data_dir, "use-retained-key"));
   await devnet.runCommand("start");
   await waitUntil("the node votes", () => fetchJson(`${http_url}/v1/health`));
 });

@@ -43,6 +43,7 @@ void visit_optional_fields(auto& status, const auto& visit) {
   visit("is_clock_synchronized", status.is_clock_synchronized);
   visit("is_quorum_reachable", status.is_quorum_reachable);
   visit("is_deposit_queue_lost", status.is_deposit_queue_lost);
+  visit("is_tls_key_retired", status.is_tls_key_retired);
 }
 
 NodeStatus read_node_status(const json::value& reply) {
@@ -92,6 +93,19 @@ void probe_validators(std::span<ValidatorProbe> validators, Duration timeout) {
     replies.push_back(std::async(std::launch::async, fetch_node_status, "http://" + validator.http_address, timeout));
   }
   for (size_t index = 0; index < replies.size(); ++index) validators[index].status = replies[index].get();
+}
+
+// Probes the validators that the node at `url` lists.
+Result<ClusterStatus> probe_members(const std::string& url, Duration timeout) {
+  Result<ClusterStatus> cluster = fetch_json(url, "/v1/chain", timeout, read_chain);
+  if (!cluster) return make_error("cannot read the validator set from {}: {}", url, cluster.error().message);
+  if (cluster->validators.empty() || cluster->validators.size() > protocol::max_validator_count) {
+    return make_error("{} lists {} validators, expected 1 to {}", url, cluster->validators.size(),
+                      protocol::max_validator_count);
+  }
+  cluster->entry_status = TUVALO_TRY(fetch_node_status(url, timeout));
+  probe_validators(cluster->validators, timeout);
+  return cluster;
 }
 
 // The validator set omits them, and observers do not know them, so it asks the validators, the newest state first.
@@ -177,6 +191,7 @@ std::vector<std::string> NodeStatus::list_problems() const {
   if (!is_clock_synchronized) problems.push_back(fmt::format("clock offset {:+} ms", clock_offset_ms));
   if (missing_history_blocks > 0) problems.push_back(fmt::format("lacks {} blocks of history", missing_history_blocks));
   if (is_deposit_queue_lost) problems.emplace_back("lost its deposit queue");
+  if (is_tls_key_retired) problems.emplace_back("traders refuse its TLS key: replace tls.key and restart");
   if (is_backfilling) problems.emplace_back("fetching history");
   return problems;
 }
@@ -205,15 +220,16 @@ const NodeStatus& ClusterStatus::get_newest_status() const {
 }
 
 Result<ClusterStatus> fetch_cluster_status(const std::string& url, Duration timeout) {
-  Result<ClusterStatus> cluster = fetch_json(url, "/v1/chain", timeout, read_chain);
-  if (!cluster) return make_error("cannot read the validator set from {}: {}", url, cluster.error().message);
-  if (cluster->validators.empty() || cluster->validators.size() > protocol::max_validator_count) {
-    return make_error("{} lists {} validators, expected 1 to {}", url, cluster->validators.size(),
-                      protocol::max_validator_count);
+  ClusterStatus cluster = TUVALO_TRY(probe_members(url, timeout));
+  const NodeStatus entry = cluster.entry_status;
+  const auto get_epoch = [](const ValidatorProbe& probe) { return probe.status ? probe.status->epoch : 0; };
+  const ValidatorProbe newest = std::ranges::max(cluster.validators, {}, get_epoch);
+  // A node that has stopped following the chain lists the validators of an old epoch.
+  if (entry.state != "live" && get_epoch(newest) > entry.epoch) {
+    cluster = TUVALO_TRY(probe_members("http://" + newest.http_address, timeout));
+    cluster.entry_status = entry;
   }
-  cluster->entry_status = TUVALO_TRY(fetch_node_status(url, timeout));
-  probe_validators(cluster->validators, timeout);
-  TUVALO_TRY(add_jailed_validators(*cluster, timeout));
+  TUVALO_TRY(add_jailed_validators(cluster, timeout));
   return cluster;
 }
 

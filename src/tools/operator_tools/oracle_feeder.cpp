@@ -167,10 +167,21 @@ OracleFeeder::OracleFeeder(FeederConfig config)
   }
 }
 
-Result<FeedRound> OracleFeeder::run_round() {
-  const auto markets = fetch_markets(validator_);
-  if (!markets)
+// A market's index, name and tick never change. So a round waits for the public listener, which anyone can keep busy,
+// only if it has no list.
+Result<> OracleFeeder::refresh_markets() {
+  if (!next_markets_.valid())
+    next_markets_ = std::async(std::launch::async, [this] { return fetch_markets(validator_); });
+  if (!markets_.empty() && next_markets_.wait_for(0s) != std::future_status::ready) return {};
+  auto markets = next_markets_.get();
+  if (!markets && markets_.empty())
     return make_error("cannot read the markets from {}: {}", config_.validator_url, markets.error().message);
+  if (markets) markets_ = std::move(*markets);
+  return {};
+}
+
+Result<FeedRound> OracleFeeder::run_round() {
+  TUVALO_TRY(refresh_markets());
   std::vector<std::future<Result<json::value>>> documents;
   documents.reserve(source_clients_.size());
   for (size_t i = 0; i < source_clients_.size(); ++i) {
@@ -187,9 +198,10 @@ Result<FeedRound> OracleFeeder::run_round() {
       continue;
     }
     for (const PriceField& field : source.fields) {
-      const Hash url_hash = crypto::hash_encoded("tuvalo/price-source", get_origin(source.url), source.url.target);
+      const Hash url_hash =
+          crypto::hash_encoded("tuvalo/price-source", get_origin(source.url), source.url.target, source.headers);
       const std::string key = fmt::format("{} {} {}", to_hex(url_hash), field.market, field.pointer);
-      if (const auto sample = read_field(*document, field, *markets, freshness_, key)) {
+      if (const auto sample = read_field(*document, field, markets_, freshness_, key)) {
         samples[sample->market].push_back(sample->price);
       } else {
         round.problems.push_back(
@@ -199,7 +211,7 @@ Result<FeedRound> OracleFeeder::run_round() {
   }
   std::vector<OraclePrice> prices;
   for (const auto& [market, market_samples] : samples) {
-    const MarketParameters& parameters = (*markets)[market].parameters;
+    const MarketParameters& parameters = markets_[market].parameters;
     if (market_samples.size() < config_.min_source_count) {
       round.problems.push_back(fmt::format("market {}: {} sources answered, min_source_count is {}", parameters.name,
                                            market_samples.size(), config_.min_source_count));
@@ -212,6 +224,11 @@ Result<FeedRound> OracleFeeder::run_round() {
   // Also without a price, so that a test chain does not hide that behind a held one.
   Result<> posted = post_prices(prices);
   if (const Result<> saved = freshness_.save_changes(); !saved) round.problems.push_back(saved.error().message);
+  // The validator may return on another chain.
+  if (!posted) {
+    markets_.clear();
+    next_markets_ = {};
+  }
   TUVALO_TRY(posted);
   return round;
 }

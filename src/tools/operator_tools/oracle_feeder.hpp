@@ -3,6 +3,8 @@
 // reporting it.
 #pragma once
 
+#include <future>
+
 #include "api/api_client.hpp"
 #include "net/system_clock.hpp"
 #include "operator_tools/price_freshness.hpp"
@@ -53,6 +55,7 @@ class OracleFeeder {
   [[nodiscard]] Result<FeedRound> run_round();
 
  private:
+  Result<> refresh_markets();
   Result<> post_prices(std::span<const protocol::OraclePrice> prices);
 
   FeederConfig config_;
@@ -61,6 +64,8 @@ class OracleFeeder {
   std::vector<net::HttpClient> source_clients_;
   net::SystemClock clock_;
   PriceFreshness freshness_;
+  std::vector<protocol::MarketView> markets_;
+  std::future<Result<std::vector<protocol::MarketView>>> next_markets_;  // uses `validator_`
 };
 
 // Runs rounds until SIGINT or SIGTERM, and logs each problem when it begins.

@@ -27,7 +27,9 @@ StorageResult<> RetainedKeys::load_keys(std::string location) {
     contents_ = TUVALO_TRY(contents);
   }
   const storage::Path consent_path = path_.parent_path() / "use-retained-key";
-  if (!file_system_.open_file(consent_path, storage::OpenMode::existing)) return {};
+  // Another user may own the file, so it is not opened.
+  const std::vector<std::string> names = TUVALO_TRY(file_system_.list_directory(path_.parent_path()));
+  if (std::ranges::count(names, consent_path.filename().string()) == 0) return {};
   Contents transferred = contents_;
   if (transferred.consensus_secret) transferred.consensus_location = location_;
   TUVALO_TRY(file_system_.remove_file(consent_path));

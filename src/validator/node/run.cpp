@@ -110,7 +110,9 @@ Result<> run_validator(const ValidatorConfig& config) {
   std::optional<ValidatorHttp> http;
   validator->start()
       .and_then([&] {
-        return http.emplace(config, *validator, runtime.create_pool("reads", read_thread_count, net::Priority::normal))
+        return http
+            .emplace(config, *validator, runtime.create_pool("reads", read_thread_count, net::Priority::normal),
+                     runtime.create_pool("reads", 1, net::Priority::normal))
             .start();
       })
       .map_error(fail);

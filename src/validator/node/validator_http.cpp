@@ -18,12 +18,13 @@ api::ChainTip get_tip(const Validator& validator) {
 
 }  // namespace
 
-ValidatorHttp::ValidatorHttp(const ValidatorConfig& config, Validator& validator, WorkerPool& pool)
+ValidatorHttp::ValidatorHttp(const ValidatorConfig& config, Validator& validator, WorkerPool& pool,
+                             WorkerPool& state_pool)
     : config_(config),
       validator_(validator),
       api_({config.genesis, validator.get_result_store(), validator.get_batch_log(),
             [&validator] { return get_tip(validator); }, pool}),
-      state_endpoints_(validator, api_, pool) {}
+      state_endpoints_(validator, api_, state_pool) {}
 
 Result<> ValidatorHttp::start() {
   net::HttpServerOptions options{.address = config_.listen.http,
@@ -56,6 +57,7 @@ net::HttpResponse ValidatorHttp::make_status_response(bool is_health_check) cons
                                   {"clock_offset_ms", status.clock_offset / 1ms},
                                   {"is_clock_synchronized", status.is_clock_synchronized()},
                                   {"is_deposit_queue_lost", status.is_deposit_queue_lost},
+                                  {"is_tls_key_retired", status.is_tls_key_retired},
                                   {"is_backfilling", status.history.is_backfilling},
                                   {"history_start_height", status.history.start_height.value},
                                   {"update_start_height", status.history.update_start_height.value},

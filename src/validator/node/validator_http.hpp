@@ -8,11 +8,11 @@
 
 namespace tuvalo::node {
 
-// Destroy it after the pool has stopped.
+// Destroy it after the pools have stopped.
 class ValidatorHttp {
  public:
-  // `validator` must have started.
-  ValidatorHttp(const ValidatorConfig& config, Validator& validator, WorkerPool& pool);
+  // `validator` must have started. `state_pool` is separate, so that readers of history delay no feeder or vote.
+  ValidatorHttp(const ValidatorConfig& config, Validator& validator, WorkerPool& pool, WorkerPool& state_pool);
 
   [[nodiscard]] Result<> start();
   // Needs no start().
