@@ -30,7 +30,22 @@ raised, filled to its first size and cancelled is not `FILLED`.
 
 **Cost.** One hash per fill, and two bytes of a note's padding, in both SDKs.
 
-**Still open.** An order that left the book without completing has its true fills and no status. It is `CANCELED` if the trader
+## Updates that validators still held
+
+Once a quorum lacked the first missed update, the C++ SDK skipped the whole gap. After 8 minutes away, that lost 7 minutes of
+outcomes that were still served.
+
+**Fix.** It searches, for up to 3 s, for the oldest update that is served, and skips only those before it. The links between
+updates verify the result, so a false reply can only lengthen the gap. The TypeScript SDK skips no gap: it closes with an error.
+
+**Tests.** `PrunedUpdatesTest`, and `gateway_restore.test.js`, "an order that ended after the pruned updates has its true
+outcome". The second fails without the fix.
+
+**Cost.** About 20 requests after such an outage.
+
+## Still open
+
+An order that left the book without completing, in an update that is pruned, has its true fills and no status. It is `CANCELED` if the trader
 or the dead-man switch removed it, and `EXPIRED` if the exchange did. Both leave the same notes, used ids and open orders, and
 only the pruned update differs. A note for each cancel would multiply the public outputs, which are kept for ever. Expected to
 fail: `OutageTest.KnownIssueK3AnOrderThatWasCancelledInAGapHasNoStatus`.

@@ -93,6 +93,20 @@ test("trades and incomes of version 3 keep their ids, and the trade ids are cons
   assert.deepEqual(ids, [ids[0], ids[0] + 1, ids[0] + 2]);
 });
 
+test("an order that ended after the pruned updates has its true outcome", async () => {
+  const { chainOrderId } = await placeOrder(gateway, "cancelled");
+  await stopProcess(gateway);
+  await devnet.runTerminal(0, `order modify ${chainOrderId} --size 0.02`);
+  await devnet.pruneUpdates();
+  await devnet.runTerminal(0, `order cancel ${chainOrderId}`);
+  gateway = await devnet.startGateway(0);
+  const order = await waitUntil("the query has the order", async () => {
+    const reply = await gateway.call("GET", "/fapi/v1/order", { origClientOrderId: "cancelled" });
+    return reply.data ?? (reply.status && reply);
+  });
+  assertFields(order, { status: "CANCELED", origQty: "0.020", executedQty: "0.000" });
+});
+
 test("the statement shows that a resting order filled only if its last fill is of version 3", async () => {
   assertFields(await getOrder(gateway, "bid"), { status: "FILLED", origQty: "0.050", price: "99900.0" });
   const reply = await gateway.call("GET", "/fapi/v1/order", { origClientOrderId: "small" });

@@ -13,6 +13,7 @@ constexpr size_t max_fetch_count = 64;
 // A validator can announce an update a moment before its archive holds it.
 constexpr size_t max_empty_reply_count = 3;
 constexpr Duration min_fetch_duration = 5s;
+constexpr Duration retention_search_timeout = 3s;
 constexpr size_t full_page_block_count = 32;
 
 constexpr size_t max_drop_round_count = 16;
@@ -158,6 +159,10 @@ void Recovery::on_close(const Link& link) {
   }
 }
 
+uint64_t Recovery::RetentionSearch::get_step_blocks() const {
+  return std::min(max_step_blocks, (std::max(available_height, unavailable_height) - unavailable_height).value / 2);
+}
+
 bool Recovery::poll_fetch(AccountIndex account, Fetch& fetch, const std::vector<ValidatorInfo>& targets,
                           Duration timeout) {
   if (fetch.deadline && poll_time_ >= *fetch.deadline && !(fetch.asked && links_.is_receiving_from(*fetch.asked))) {
@@ -167,9 +172,17 @@ bool Recovery::poll_fetch(AccountIndex account, Fetch& fetch, const std::vector<
   }
   if (fetch.asked || poll_time_ < fetch.next_request_time) return false;
 
-  if (poll_time_ - fetch.start_time >= min_fetch_duration &&
+  const Account& state = context_.accounts[account];
+  protocol::Height after = state.stream->get_delivered_height();
+  if (!fetch.search && poll_time_ - fetch.start_time >= min_fetch_duration &&
       context_.has_stake(fetch.lacking, protocol::Threshold::quorum)) {
-    return true;
+    fetch.search = RetentionSearch{after, state.stream->get_gap_end(context_.head.get_height()),
+                                   poll_time_ + retention_search_timeout};
+    fetch.attempt_index = 0;
+  }
+  if (fetch.search) {
+    if (fetch.search->get_step_blocks() == 0 || poll_time_ >= fetch.search->deadline) return true;
+    after = fetch.search->available_height - fetch.search->get_step_blocks();
   }
 
   const ValidatorInfo& target = targets[fetch.attempt_index % targets.size()];
@@ -180,9 +193,8 @@ bool Recovery::poll_fetch(AccountIndex account, Fetch& fetch, const std::vector<
   const Duration direct_timeout = std::min(timeout, pass_count * context_.options.timeouts.connect);
   if (!fetch.deadline) fetch.deadline = poll_time_ + (links_.uses_leader_links() ? direct_timeout : timeout);
   if (Link* link = links_.find_ready_link(target, timeout)) {
-    const Account& state = context_.accounts[account];
     link->log_in({&account, 1});
-    link->send(protocol::UpdatesRequest{state.id, state.stream->get_delivered_height()});
+    link->send(protocol::UpdatesRequest{state.id, after});
     fetch.asked = target.index;
     ++request_counts_[target.index];
   } else if (links_.uses_leader_links()) {
@@ -210,6 +222,11 @@ void Recovery::on_updates_reply(Link& link, AccountIndex account, const protocol
   if (reply.failure == protocol::ReadFailure::over_quota) {
     fetch.next_request_time =
         now + std::min(max_busy_retry_delay, retry_delay * static_cast<int64_t>(++fetch.attempt_index));
+  } else if (std::optional<RetentionSearch>& search = fetch.search) {
+    const protocol::Height after = search->available_height - search->get_step_blocks();
+    (reply.failure ? search->unavailable_height : search->available_height) = after;
+    search->max_step_blocks += search->get_step_blocks();
+    fetch.next_request_time = now;
   } else if (reply.failure || stream.has_proven_gap()) {
     // During a halt, validators also fail reads of an account whose latest update is executed but not yet certified.
     if (!context_.head.is_stalled(now, context_.options.timeouts.stall)) fetch.lacking.insert(*link.get_validator());

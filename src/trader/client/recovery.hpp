@@ -38,6 +38,16 @@ class Recovery {
   void on_certified_height(protocol::Height height);
 
  private:
+  // For the oldest update that validators still hold, once a quorum lacks the first of a gap. The stream keeps the
+  // updates of each reply, so only those before the oldest are skipped.
+  struct RetentionSearch {
+    protocol::Height unavailable_height;  // The updates after it are not served.
+    protocol::Height available_height;
+    Instant deadline;
+    uint64_t max_step_blocks = 1'024;  // Small at first, because a request that fails costs a validator the most.
+
+    uint64_t get_step_blocks() const;
+  };
   struct Fetch {
     Instant start_time;
     size_t attempt_index = 0;
@@ -46,6 +56,7 @@ class Recovery {
     std::optional<Instant> deadline;
     std::optional<protocol::ValidatorIndex> asked;
     std::set<protocol::ValidatorIndex> lacking;
+    std::optional<RetentionSearch> search;
   };
   struct DropRound {
     DropTally tally;

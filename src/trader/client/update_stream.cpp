@@ -15,7 +15,9 @@ bool UpdateStream::accept(const protocol::ResultHeader& header, const protocol::
     return true;
   }
   add_proven_gap(update.height);
-  if (kept_.size() < max_kept_update_count) kept_.try_emplace(update.height, HeaderAndUpdate{header, update});
+  if (kept_.size() < max_kept_update_count || update.height < kept_.rbegin()->first)
+    kept_.try_emplace(update.height, HeaderAndUpdate{header, update});
+  if (kept_.size() > max_kept_update_count) kept_.erase(std::prev(kept_.end()));
   return false;
 }
 
@@ -26,11 +28,15 @@ std::optional<HeaderAndUpdate> UpdateStream::take_next() {
   return std::move(kept_.extract(kept_.begin()).mapped());
 }
 
+protocol::Height UpdateStream::get_gap_end(protocol::Height max_height) const {
+  if (!kept_.empty()) return kept_.begin()->second.update.previous_height;
+  return std::min(std::max(proven_height_, suspected_height_), max_height);
+}
+
 void UpdateStream::skip_gap(protocol::Height max_height) {
-  const protocol::Height gap_end = std::min(std::max(proven_height_, suspected_height_), max_height);
-  advance(kept_.empty() ? gap_end : kept_.begin()->second.update.previous_height);
+  advance(get_gap_end(max_height));
   proven_height_ = std::min(proven_height_, max_height);
-  suspected_height_ = {};
+  if (kept_.empty()) suspected_height_ = {};
   skipped_height_ = delivered_height_;
 }
 

@@ -37,7 +37,9 @@ class UpdateStream {
   bool has_proven_gap() const { return proven_height_ > delivered_height_; }
   bool has_gap() const { return has_proven_gap() || suspected_height_ > delivered_height_; }
 
-  // Gives up on the gap, up to `max_height` at most.
+  // The height of the update before the first kept one. Without one, the gap's highest height up to `max_height`.
+  protocol::Height get_gap_end(protocol::Height max_height) const;
+  // Gives up on the gap, up to get_gap_end().
   void skip_gap(protocol::Height max_height);
   // Whether a skipped gap may hold an order with this expiry.
   bool may_have_missed(protocol::Height expiry_height) const;

@@ -161,6 +161,7 @@ class AccountService final : private client::Listener {
   void apply_snapshot(const protocol::AccountSnapshot& snapshot);
   void invalidate_account();
   void confirm_connection();
+  bool was_paused() const;
   void start_history_recovery();
   void read_missed_history(const std::shared_ptr<const HistoryRecovery>& recovery);
   void finish_history_recovery(const std::shared_ptr<const HistoryRecovery>& recovery,
@@ -224,6 +225,7 @@ class AccountService final : private client::Listener {
   bool is_archiving_ = false;
   bool is_confirming_connection_ = false;
   bool is_connection_confirmed_ = false;
+  Instant synchronize_time_;
   uint64_t status_change_count_ = 0;
   uint64_t invalidation_count_ = 0;
   std::optional<protocol::Height> first_head_height_;

@@ -6,6 +6,8 @@ namespace tuvalo::gateway {
 namespace {
 
 constexpr Duration load_retry_delay = 1s;
+// Between two calls of synchronize(), which every tick makes.
+constexpr Duration max_pause = 1s;
 constexpr Duration market_retry_delay = 100ms;
 // How long requests wait for the statement after a reload, and how often it is read within and after that time.
 constexpr Duration recovery_wait_timeout = 3s;
@@ -66,6 +68,11 @@ void AccountService::invalidate_account() {
 }
 
 void AccountService::synchronize() {
+  if (was_paused()) {
+    ++status_change_count_;
+    is_connection_confirmed_ = false;
+  }
+  synchronize_time_ = environment_.clock.get_now();
   const client::ClientStatus status = get_status();
   if (has_logged_in_ && !unauthorized_since_) {
     if (status.validator && !is_fetching_updates()) {
@@ -106,8 +113,11 @@ void AccountService::confirm_connection() {
   });
 }
 
+// After a pause of the process, the client says `live` until it has asked its validator again.
+bool AccountService::was_paused() const { return environment_.clock.get_now() - synchronize_time_ > max_pause; }
+
 bool AccountService::has_all_updates() const {
-  return is_connection_confirmed_ && !unauthorized_since_ && !is_fetching_updates();
+  return is_connection_confirmed_ && !was_paused() && !unauthorized_since_ && !is_fetching_updates();
 }
 
 bool AccountService::is_fetching_updates() const {
