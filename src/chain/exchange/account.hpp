@@ -54,16 +54,19 @@ struct Margins {
   Wide equity = 0;
   Wide initial = 0;
   Wide maintenance = 0;
-  Wide reserve = 0;  // The part of `equity` that a bankruptcy or the end of a pause may take.
+  Wide reserve = 0;  // The part of `equity` that a bankruptcy, a settlement or the end of a pause may take.
+  Wide held = 0;     // The notional of the positions without a fresh mark. It backs no new risk.
 
   Margins operator+(const Margins& other) const {
-    return {equity + other.equity, initial + other.initial, maintenance + other.maintenance, reserve + other.reserve};
+    return {equity + other.equity, initial + other.initial, maintenance + other.maintenance, reserve + other.reserve,
+            held + other.held};
   }
   Margins operator-(const Margins& other) const {
-    return {equity - other.equity, initial - other.initial, maintenance - other.maintenance, reserve - other.reserve};
+    return {equity - other.equity, initial - other.initial, maintenance - other.maintenance, reserve - other.reserve,
+            held - other.held};
   }
   Margins deduct_reserve() const { return {equity - reserve, initial, maintenance}; }
-  bool has_initial_margin() const { return equity - reserve >= initial; }
+  bool has_initial_margin() const { return equity - reserve - held >= initial; }
   bool is_under_water() const { return equity < maintenance; }
   // Below two-thirds of maintenance margin the insurance fund and auto-deleveraging step in.
   bool needs_backstop() const { return 3 * equity < 2 * maintenance; }

@@ -3,6 +3,7 @@
 #include "exchange/bulk_cancel.hpp"
 #include "exchange/dead_man_switch.hpp"
 #include "exchange/settings.hpp"
+#include "exchange/shortfall.hpp"
 
 namespace tuvalo::exchange {
 namespace {
@@ -93,7 +94,8 @@ WithdrawalLimit compute_withdrawal_limit(const State& state, AccountIndex index)
   const Margins cross = compute_cross_margins(state, account);
   const Wide free_equity = std::max<Wide>(compute_free_equity(cross, notional) - stale_notional, 0);
   auto refusal = stale_notional > 0 ? TradingRefusal::stale_oracle : TradingRefusal::insufficient_margin;
-  if (cross.reserve > 0 && stale_notional == 0) refusal = TradingRefusal::liquidation_pending;
+  if (cross.reserve > 0 && stale_notional == 0 && has_pending_bankruptcy(state))
+    refusal = TradingRefusal::liquidation_pending;
   if (state.is_version_1()) return {stale_notional > 0 ? 0 : free_equity, refusal};
 
   const int64_t entry_count = std::max<int64_t>(

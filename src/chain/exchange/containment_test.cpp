@@ -127,6 +127,7 @@ TEST_P(Containment, KeptMarkIsDistrustedUntilAReportReplacesIt) {
   EXPECT_EQ(apply(trader, make_order(50, 10)), version == 2 ? "ok" : "stale_oracle");
   EXPECT_EQ(apply(trader, make_order(200, 100, other_market)), version == 2 ? "ok" : "insufficient_margin");
   EXPECT_EQ(describe(exchange.withdraw(trader, to_usd(1'001))), version == 2 ? "ok" : "stale_oracle");
+  ASSERT_TRUE(exchange.set_market_state(market, MarketState::trading));
   set_price(10);
   EXPECT_EQ(describe(exchange.withdraw(trader, to_usd(1'001))), "ok");
 }
@@ -170,6 +171,31 @@ TEST_P(Containment, PausedPriceBacksNoOrderElsewhere) {
   trade(trader, maker, 100, 100);
   report_in_pause(1'000);
   EXPECT_EQ(apply(trader, make_order(100, 110, other_market)), version == 2 ? "ok" : "insufficient_margin");
+}
+
+TEST_P(Containment, CollateralOfAnUnpricedPositionBacksNoNewRisk) {
+  trade(trader, maker, 18, 100);
+  trade(trader, maker, 1, 100, other_market);
+  place(trader, 10, 105, other_market);
+  advance_block(60'000);
+  set_price(100, other_market);
+  EXPECT_EQ(apply(trader, make_order(1, 90, other_market)), version == 2 ? "ok" : "stale_oracle");
+  place(maker, -10, 105, other_market);
+  trade(maker, trader, 1, 95, other_market);
+  EXPECT_EQ(get_position(trader, other_market), version == 2 ? 10 : 0);
+  set_price(100);
+  EXPECT_EQ(apply(trader, make_order(1, 90, other_market)), "ok");
+  ASSERT_TRUE(exchange.set_market_state(market, MarketState::paused));
+  EXPECT_EQ(apply(trader, make_order(1, 90, other_market)), version == 2 ? "ok" : "stale_oracle");
+}
+
+TEST_P(Containment, ProfitInADelistedMarketStaysUntilThePositionCloses) {
+  trade(trader, maker, 50, 100);
+  ASSERT_TRUE(exchange.set_market_state(market, MarketState::delisted));
+  set_price(140);
+  EXPECT_EQ(describe(exchange.withdraw(trader, to_usd(1'001))), version == 2 ? "ok" : "insufficient_margin");
+  trade(maker, trader, 50, 140);
+  EXPECT_EQ(describe(exchange.withdraw(trader, to_usd(1'999))), "ok");
 }
 
 TEST_P(Containment, PausedPriceSetsNoFundingPayment) {

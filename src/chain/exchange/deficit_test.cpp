@@ -1,4 +1,6 @@
 // A deficit falls only on profit from the market that caused it, however the losing position closes.
+#include <gtest/gtest-spi.h>
+
 #include <random>
 
 #include "exchange/assertions_testing.hpp"
@@ -107,6 +109,21 @@ TEST_F(Deficit, StopOfAHedgeSpendsNoReserve) {
   set_price(129, other_market);
   advance_block();
   EXPECT_EQ(exchange.get_bad_debt(), Money(0));
+}
+
+TEST_F(Deficit, KnownIssueX45FundPaysASecondAccountsBidOnAThinBook) {
+  add_to_fund(to_usd(1'000));
+  MarketParameters parameters = make_test_market();
+  parameters.tiers = {{Money(0), 500, 250}};
+  ASSERT_TRUE(exchange.update_market(market, parameters));
+  ASSERT_TRUE(exchange.deposit(winner, to_usd(3'000)));
+  trade(loser, winner, 190, 100);
+  place(winner, 190, 90);
+  parameters.tiers = {{Money(0), 2'000, 1'000}};
+  ASSERT_TRUE(exchange.update_market(market, parameters));
+  advance_block();
+  const Money equity = get_view(loser).equity + get_view(winner).equity;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(equity, to_usd(5'000)) << "X45: two accounts gained from the fund", "X45: ");
 }
 
 // Solvent accounts hold random cross positions, stops and resting orders. Then one mark of each market gaps or stays.

@@ -90,7 +90,8 @@ Margins compute_cross_share(const Market& market, const Position& position) {
     return {0, initial - market.compute_initial_margin(position.get_lots(), position.leverage), 0};
   }
   return {compute_unrealized_pnl(market, position) - compute_unsettled_funding(market, position), initial,
-          market.compute_maintenance_margin(position.get_lots()), compute_reserve(market, position)};
+          market.compute_maintenance_margin(position.get_lots()), compute_reserve(market, position),
+          market.holds_notional ? multiply(position.get_lots(), market.lot_value) : 0};
 }
 
 Margins compute_cross_margins(const State& state, const Account& account) {
@@ -198,6 +199,7 @@ bool is_fill_allowed(const Market& market, const Ledger& before, const FillOutco
       const Margins own = compute_position_margins(market, position);
       return !outcome.breaks_isolation && own.equity >= own.reserve && after.cross.has_initial_margin();
     }
+    if (after.cross.held > 0) return after.cross.has_initial_margin();
   }
   if (!position.is_isolated()) return !outcome.shifts_deficit && is_margin_change_allowed(before.cross, after.cross);
   return is_margin_change_allowed(compute_position_margins(market, before.position),

@@ -103,7 +103,8 @@ struct Market {
   BySide<AccountSet> holders;
   BySide<RankedAccountSet<std::greater<>>> review_index;
   BySide<Shortfall> shortfalls;  // See shortfall.hpp.
-  bool reserves_profit = false;  // Follows is_mark_distrusted().
+  bool reserves_profit = false;  // Follows is_profit_uncertain().
+  bool holds_notional = false;   // Follows !is_fresh() from version 3.
 
   void derive_values();
 
@@ -116,6 +117,8 @@ struct Market {
   bool is_paused() const { return status.state == protocol::MarketState::paused; }
   // The mark that a pause kept may be the wrong price that caused it.
   bool is_mark_distrusted() const { return is_paused() || has_kept_mark; }
+  // A settlement may replace the mark of a delisted market.
+  bool is_profit_uncertain() const { return is_mark_distrusted() || status.state == protocol::MarketState::delisted; }
   bool is_settled() const { return status.state == protocol::MarketState::settled; }
   // Whether trigger orders fire and funding accrues.
   bool is_active(uint64_t time_ms) const { return is_fresh(time_ms) && !is_settled(); }

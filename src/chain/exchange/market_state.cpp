@@ -61,6 +61,7 @@ TradingResult set_mark(State& state, Market& market, Price price) {
   if (state.time_ms / mark_day_ms != market.status.oracle_time_ms / mark_day_ms && !market.is_paused())
     market.daily_marks = {MarkRange(), market.daily_marks.front()};
   market.status.oracle_time_ms = state.time_ms;
+  if (!market.is_paused() && std::exchange(market.holds_notional, false)) ++state.valuation_epoch;
   if (std::exchange(market.has_kept_mark, false)) {
     market.correction_period_count = market.recent_marks.size();
     state.invalidate_valuations();

@@ -183,6 +183,9 @@ Refusal Model::check_margin(AccountIndex account, const PlaceOrder& order) const
   const Integer fee = round_up(notional * listing.parameters.taker_fee_ppm, 1'000'000);
   if (get_usable_equity(account, Group()) - loss - fee < after.get_initial(account, Group()))
     return TradingRefusal::insufficient_margin;
+  if (get_usable_equity(account, Group()) - loss - fee <
+      after.get_initial(account, Group()) + get_unpriced_notional(account))
+    return TradingRefusal::stale_oracle;
   return std::nullopt;
 }
 

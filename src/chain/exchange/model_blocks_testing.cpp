@@ -111,8 +111,9 @@ void Model::find_bankrupt_positions() {
   if (std::exchange(has_found_bankrupt_positions_, true) || version_ < 3) return;
   for (size_t market = 0; market < listings_.size(); ++market) {
     listings_[market].bankrupt_positions.clear();
-    listings_[market].reserves_profit =
-        listings_[market].state == MarketState::paused || listings_[market].awaits_report;
+    listings_[market].reserves_profit = listings_[market].state == MarketState::paused ||
+                                        listings_[market].state == MarketState::delisted ||
+                                        listings_[market].awaits_report;
     for (AccountIndex account = 0; account < traders_.size(); ++account) {
       const Integer& size = get_holding(account, market).size;
       if (size == 0 || get_equity(account, get_group(account, market)) >= 0) continue;

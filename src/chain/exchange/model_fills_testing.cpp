@@ -147,6 +147,14 @@ Integer Model::get_usable_equity(AccountIndex account, Group group) const {
   return equity;
 }
 
+Integer Model::get_unpriced_notional(AccountIndex account) const {
+  Integer notional;
+  for (const MarketId market : list_markets(account, Group())) {
+    if (version_ > 2 && !is_fresh(market)) notional += get_notional(account, market);
+  }
+  return notional;
+}
+
 std::pair<Integer, TradingRefusal> Model::get_free_equity(AccountIndex account, Group group) const {
   Integer notional;
   Integer reserve;
@@ -164,7 +172,8 @@ std::pair<Integer, TradingRefusal> Model::get_free_equity(AccountIndex account, 
                                16;
   const Integer spare = std::max<Integer>(get_collateral(account) - backed_count * 1'000'000, 0);
   if (!group && version_ > 1 && spare < amount) return {spare, TradingRefusal::insufficient_collateral};
-  if (!group && reserve == 0 && get_usable_equity(account, group) < get_equity(account, group))
+  if (!group && reserve == 0 && has_pending_bankruptcy() &&
+      get_usable_equity(account, group) < get_equity(account, group))
     return {amount, TradingRefusal::liquidation_pending};
   return {amount, reserve > 0 ? TradingRefusal::stale_oracle : TradingRefusal::insufficient_margin};
 }
@@ -271,6 +280,9 @@ bool Model::would_allow_fill(const Leg& leg, MarketId market, int64_t price, int
   if (holding.size.sign() == leg.sign) {
     if (abs(holding.size) > raise_two(40) ||
         std::max(holding.entry_notional, after.get_notional(account, market)) > raise_two(56))
+      return false;
+    if (const Integer unpriced = after.get_unpriced_notional(account);
+        unpriced > 0 && after.get_usable_equity(account, Group()) < after.get_initial(account, Group()) + unpriced)
       return false;
     if (group) {
       const Integer& old_size = get_holding(account, market).size;

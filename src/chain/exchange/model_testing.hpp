@@ -201,6 +201,7 @@ class Model {
   bool needs_backstop(AccountIndex account, Group group) const;
   void sell_slices(AccountIndex account, MarketId market);
   void rank(MarketId market, int sign);
+  Integer get_unpriced_notional(AccountIndex account) const;
   bool is_corrected(MarketId market) const;
   void write_off_unexplained(AccountIndex account, MarketId market);
   bool close_down_ranking(AccountIndex account, MarketId market, int64_t base_price, int64_t& covered_ticks,

@@ -91,7 +91,9 @@ TradingResult check_margin(const State& state, const Entry& entry, int64_t repla
   const Wide required = cross.initial +
                         market.compute_initial_margin_change(old_exposure, exposure, position.leverage) + loss +
                         compute_fee(notional, market.parameters.taker_fee_ppm);
-  return cross.equity - cross.reserve >= required ? TradingResult() : refuse(TradingRefusal::insufficient_margin);
+  if (cross.equity - cross.reserve - cross.held >= required) return {};
+  return refuse(cross.equity - cross.reserve >= required ? TradingRefusal::stale_oracle
+                                                         : TradingRefusal::insufficient_margin);
 }
 
 TradingResult check_entry(State& state, const Entry& entry, int64_t replaced_size) {

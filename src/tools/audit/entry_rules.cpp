@@ -19,6 +19,11 @@ Decision check_market(const ExchangeModel& model, const Market& market, bool is_
   return market.is_fresh(model.time_ms) ? Decision() : TradingRefusal::stale_oracle;
 }
 
+bool has_pending_bankruptcy(const ExchangeModel& model) {
+  return std::ranges::any_of(
+      model.markets, [&](const Market& market) { return market.has_deficit() && market.is_fresh(model.time_ms); });
+}
+
 bool is_closing_order(const Position& position, const RestingOrder& order, int64_t replaced_size) {
   const int64_t open_size = position.open_sizes[get_index(order.side)] - replaced_size + order.size;
   return position.get_closable_size(order.side) >= (order.is_reduce_only ? 1 : open_size);
@@ -40,9 +45,10 @@ Decision check_margin(const ExchangeModel& model, Account& account, const Restin
   const Int128 instant_loss =
       std::max<Int128>(get_sign(order.side) * market.compute_notional(order.price - market.mark, order.size), 0);
   const int64_t fee = market.compute_fee(order.price, order.size, market.parameters.taker_fee_ppm);
-  if (exposure.margin.equity - exposure.margin.reserve - fee - instant_loss < exposure.margin.initial)
-    return TradingRefusal::insufficient_margin;
-  return {};
+  const Margin& margin = exposure.margin;
+  const Int128 free_equity = margin.equity - margin.reserve - fee - instant_loss - margin.initial;
+  if (free_equity < 0) return TradingRefusal::insufficient_margin;
+  return free_equity < margin.held ? TradingRefusal::stale_oracle : Decision();
 }
 
 }  // namespace
@@ -108,8 +114,7 @@ Decision check_trigger(const ExchangeModel& model, Account& account, const Place
 }
 
 Decision check_withdrawal(const ExchangeModel& model, Account& account, int64_t amount) {
-  const auto is_pending = [&](const Market& market) { return market.has_deficit() && market.is_fresh(model.time_ms); };
-  if (std::ranges::any_of(model.markets, is_pending)) return TradingRefusal::liquidation_pending;
+  if (has_pending_bankruptcy(model)) return TradingRefusal::liquidation_pending;
   return check_removal(model, account, amount);
 }
 
@@ -138,7 +143,8 @@ Decision check_removal(const ExchangeModel& model, Account& account, int64_t amo
     return margin.equity - amount >= required_collateral ? Decision() : TradingRefusal::insufficient_collateral;
   if (margin.equity - amount >= required_margin) return {};
   if (stale_notional > 0) return TradingRefusal::stale_oracle;
-  return margin.reserve > 0 ? TradingRefusal::liquidation_pending : TradingRefusal::insufficient_margin;
+  return margin.reserve > 0 && has_pending_bankruptcy(model) ? TradingRefusal::liquidation_pending
+                                                             : TradingRefusal::insufficient_margin;
 }
 
 }  // namespace tuvalo::audit

@@ -338,8 +338,10 @@ void ExchangeModel::value_accounts() {
 void ExchangeModel::update_deficits() {
   if (version < 3) return;
   for (Market& market : markets) {
-    const bool is_kept = market.state == MarketState::paused || market.awaits_report;
-    if (std::exchange(market.reserves_profit, is_kept) != is_kept) ++mark_version;
+    const bool is_uncertain =
+        market.state == MarketState::paused || market.state == MarketState::delisted || market.awaits_report;
+    if (std::exchange(market.reserves_profit, is_uncertain) != is_uncertain) ++mark_version;
+    if (std::exchange(market.holds_notional, !market.is_fresh(time_ms)) == market.is_fresh(time_ms)) ++mark_version;
   }
   if (solvent_mark_version == mark_version) return;
   clear_deficits();

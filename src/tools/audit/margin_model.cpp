@@ -52,6 +52,7 @@ void Margin::add_share(const Margin& share, int sign) {
   initial += sign * share.initial;
   maintenance += sign * share.maintenance;
   reserve += sign * share.reserve;
+  held += sign * share.held;
 }
 
 bool Margin::allows_change(const Margin& after) const {
@@ -129,6 +130,7 @@ Margin MarketRisk::compute_share(const Position& position) const {
   const Int128 order_margin = largest_size == std::abs(position.size)
                                   ? 0
                                   : compute_initial_margin(largest_size, position.leverage) - share.initial;
+  if (holds_notional) share.held = compute_notional(mark, std::abs(position.size));
   if (position.is_isolated) share = {};
   share.initial += order_margin;
   return share;
@@ -163,6 +165,8 @@ PlannedFill plan_fill(const MarketRisk& market, const Exposure& before, const Fi
                            ? allows_isolated_growth(market, before.position, planned)
                            : before.get_group_margin(market).allows_change(planned.exposure.get_group_margin(market));
   planned.is_allowed &= repays_deficit(market, before, planned);
+  if (has_grown && margin.held > 0)
+    planned.is_allowed &= margin.equity - margin.reserve - margin.held >= margin.initial;
   return planned;
 }
 

@@ -47,7 +47,8 @@ struct Margin {
   Int128 equity = 0;
   Int128 initial = 0;
   Int128 maintenance = 0;
-  Int128 reserve = 0;  // What a bankruptcy or the end of a pause may take.
+  Int128 reserve = 0;  // What a bankruptcy, a settlement or the end of a pause may take.
+  Int128 held = 0;     // The notional of the positions without a fresh mark.
 
   bool is_under_water() const { return equity < maintenance; }
   bool needs_backstop() const { return 3 * equity < 2 * maintenance; }
@@ -75,6 +76,7 @@ struct MarketRisk {
   MarketState state = MarketState::trading;
   bool awaits_report = false;  // Since the end of a pause.
   bool reserves_profit = false;
+  bool holds_notional = false;
   bool isolates_losses = false;       // From version 3, no fill moves a loss to another position.
   std::array<Deficit, 2> deficits{};  // Of the longs, then the shorts.
   // The lowest and highest replaced mark of each of the last two days with a report.

@@ -35,7 +35,9 @@ constexpr RefusalRule rules[] = {
      "The order must be worth at least {min_notional} USDC, unless it only closes a position."},
     {TradingRefusal::outside_price_band, ErrorCode::price_band,
      "A buy can be at most {band_percent}% above the mark price, and a sell at most {band_percent}% below it."},
-    {TradingRefusal::stale_oracle, ErrorCode::unavailable, "The mark price of {symbol} is older than {max_age_ms} ms."},
+    {TradingRefusal::stale_oracle, ErrorCode::unavailable,
+     "The mark price of {symbol} is older than {max_age_ms} ms, or a position in a stale or paused market holds the "
+     "collateral."},
     {TradingRefusal::insufficient_margin, ErrorCode::insufficient_margin,
      "The available balance must cover the initial margin, the fee and any loss against the mark price."},
     {TradingRefusal::reduce_only_would_increase, ErrorCode::reduce_only, "There is no opposing position in {symbol}."},
