@@ -14,3 +14,22 @@ A first attempt left out the markets, which each command reads first.
 script failed before the fix. The TypeScript rule has no test of its own.
 
 **Cost.** Such a read takes 1 s, and its marks are those of its own, earlier height.
+
+## Second attempt
+
+**An update in the last block.** Its certificate shows that more than a third of stake has executed that block, and lacks only the certificate. Both SDKs
+fetch the last 16 certificates and pass them to the validators that are behind, which then serve the same state. They do so only after the earlier state has failed, because
+it can split the reachable stake between two heights.
+
+**At most a third of stake reachable.** The client returns its last confirmed answer, with that answer's height, if it knows of no later update and no validator
+shows a later block. An answer with prices must be within 40 blocks of the head. The C++ SDK also sent no request while it had no primary, which in a halt with silent validators was most of the time.
+
+**What cannot be fixed.** Without such an answer, the read fails with the last height and its age. Suppose that the validators that answer hold at most a third of stake, so all
+may be faulty. A result commits to its block's updates and prices, but to no state, and an update holds neither margins, funding owed, nor the orders and positions that it did not change.
+Validators prune the earlier updates. So two histories with different accounts can give the client the same evidence, and any answer is wrong in one of them.
+A root over all accounts' views would have to be recomputed at every price change, and existing blocks lack it.
+
+**Tests.** `FaultyValidatorTest.AnAccountWhoseLastUpdateOnlyOneValidatorHasCertifiedIsReadInAHalt`, `AHaltWithOneValidatorLeftGivesTheLastConfirmedState`,
+`IngressTest.PassesOnNoForgedCertificate`, and "C37" in `sdk-reads.test.js`.
+
+**Cost.** Such a read takes 2 to 3 s. A client keeps 16 certificates, and its last answers about up to 256 accounts.

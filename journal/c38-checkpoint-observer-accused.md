@@ -13,3 +13,15 @@ prove, and names `--trust-observer`.
 failed before the fix.
 
 **Cost.** An observer that lies about its first height learns whether the last entry is below it.
+
+## Second attempt
+
+**An account without an entry since the checkpoint.** The observer proves its first height's public result against the tip. If that height belongs to an earlier
+epoch or starts the first requested one, no note can precede it, and both readers start there. That also repairs `--prove-complete`.
+
+**An unproven state file.** The reader keeps it and proves every block after it, so this observer is trusted for nothing. The statement stays marked as unproven, as the file was.
+More is impossible: only the blocks between the last entry and the checkpoint show that they hold no note, and the observer lacks them. Validators' drop statements need a login, which a viewer key cannot make.
+
+**Tests.** `StatementTest.AnObserverThatStartsWithAnEpochProvesThatAnAccountHasNoEntryInIt`, the test above, which expected the error, and "C38" in `sdk-statement.test.js`.
+
+**Cost.** One more endpoint and request.

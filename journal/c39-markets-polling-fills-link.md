@@ -13,3 +13,13 @@ the last confirmed reply.
 
 **Cost.** Prices, funding rates, fees and states in a read of the markets are one validator's word, as in release 0.4.0, and it can hide a later listing
 from a new client. That stays open, as `KnownIssueC39AForgedPriceIsReturned`. The marks in an account's read are confirmed. Once a market has been listed after the genesis, each command confirms the markets once.
+
+## Second attempt
+
+**Fix.** Every read of the markets is confirmed, by the digests of [C40](c40-large-read-on-a-slow-link.md), so it still transfers one copy. The fallback to one
+validator's word is gone. The terminal starts from the genesis, whose names and units never change, and reads the markets only when it needs more, so a cancel needs no read.
+
+**Tests.** `FaultyValidatorTest.AForgedPriceIsOutvoted`, which replaces the expected failure, `LongMarketsAreTransferredOnce`, "C39" and "C42" in `sdk-reads.test.js`,
+and `tests/terminal-one-validator.test.js`.
+
+**Cost.** A read takes a round trip more, and fails with at most a third of stake reachable. Validators of release 0.4.0 each send a copy, so against them a gateway has the traffic above.

@@ -9,4 +9,4 @@ So it applied before any other validator could answer.
 
 **Test.** `FaultyValidatorTest.AForgedMarketThatComesLateIsOutvoted`, which fails without the fix. The TypeScript half has no test of its own; the tester's script passes.
 
-**Cost.** With too little stake reachable, a read of changed units takes a second after its first answer. Such a read, or one in a halt, still takes one validator's word, as part of C39.
+**Cost.** With too little stake reachable, a read of changed units takes a second after its first answer. Such a read, or one in a halt, still takes one validator's word, as part of C39. C39's second fix removed that fallback, and added "C42" to `sdk-reads.test.js`.

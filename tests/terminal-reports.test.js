@@ -108,9 +108,9 @@ test("C17: a cancel-all lists the orders whose removal is deferred", async (cont
       await Promise.all(Array.from({ length: 500 }, () => placeOrder(nextId++)));
     }
     const { exitCode, output, errors } = await runUntilSaved(1, "order cancel-all");
-    if (exitCode === 3 && /could not be read before the cancel/.test(errors)) return undefined;
     assert.equal(exitCode, 0, errors);
-    return { ids, report: JSON.parse(output) };
+    const report = JSON.parse(output);
+    return report.cancelled_orders !== null && { ids, report };
   });
   assert.equal(report.cancelled_orders.length, ids.length);
   assert.deepEqual(report.cancelled_orders.map(({ id }) => id).sort(), ids.sort());

@@ -1,6 +1,8 @@
 // The highest verified result, and the expiry that an action signed now should carry.
 import type { ResultHeader } from "./schema/chain.js";
 import type { Expiry } from "./schema/trading.js";
+// The chain advances while a result comes and the order goes. An order's own blocks cover this much of that time.
+const coveredRoundTripMs = 200;
 
 export const defaultExpiryBlocks = 8;
 export const maxExpiryBlocks = 40;
@@ -97,8 +99,10 @@ export class ChainHead {
     this.isStalled = isOld && !(this.isAgeOverstated && nowMs - this.liveStatusAtMs < maxUnconfirmedAdvanceMs);
   }
 
-  computeExpiry(expiryBlocks: number, blockIntervalMs: number, nowMs: number): Expiry {
-    const unseenCount = Math.floor((nowMs - this.shownAtMs + this.resultLagMs) / blockIntervalMs) + unseenBlockMargin;
+  computeExpiry(expiryBlocks: number, blockIntervalMs: number, nowMs: number, roundTripMs = 0): Expiry {
+    const transitMs = Math.max(roundTripMs - coveredRoundTripMs, 0);
+    const unseenCount =
+      Math.floor((nowMs - this.shownAtMs + this.resultLagMs + transitMs) / blockIntervalMs) + unseenBlockMargin;
     // A validator's age is only an upper bound, and an overstated one would extend the order's life.
     const ageMs = Math.min(this.getShownAgeMs(nowMs), Math.round(nowMs - this.previousShownAtMs));
     return {

@@ -19,6 +19,7 @@ const maxEpochEndBlocks = 512n;
 
 export class ChainVerifier {
   readonly chainId: Uint8Array;
+  highestCertificate: ResultCertificate | undefined;
   private verifiedGenesis: Genesis | undefined;
   private readonly committees: Committee[] = [];
   /** By epoch: the height of the result that announced its successor. */
@@ -97,15 +98,22 @@ export class ChainVerifier {
   }
 
   /** Requires signatures from more than `thirdCount` thirds of the stake. */
-  verifyCertificate({ header, signatures }: ResultCertificate, thirdCount: 1 | 2 = 1): void {
-    const committee = this.getCommittee(header.epoch);
-    const description = `the result of height ${header.height}`;
+  verifyCertificate(certificate: ResultCertificate, thirdCount: 1 | 2 = 1): void {
+    const { header } = certificate;
     // Validators that have left have no stake to lose, so their keys must not certify later heights.
     const laterEpochHeight = this.endHeights.get(header.epoch);
     if (laterEpochHeight !== undefined && header.height >= laterEpochHeight) {
-      throw new VerificationError(`${description} names epoch ${header.epoch}, which had ended`);
+      throw new VerificationError(`the result of height ${header.height} names epoch ${header.epoch}, which had ended`);
     }
     if (thirdCount === 1 && this.lastCertifiedRoot && equalBytes(this.lastCertifiedRoot, header.hash)) return;
+    const verified = this.verifySignatures(certificate, thirdCount);
+    if (header.height > (this.highestCertificate?.header.height ?? 0n)) this.highestCertificate = verified;
+  }
+
+  /** Checks them also if the same result has been certified before. Returns only those that it has checked. */
+  verifySignatures({ header, signatures }: ResultCertificate, thirdCount: 1 | 2 = 1): ResultCertificate {
+    const committee = this.getCommittee(header.epoch);
+    const description = `the result of height ${header.height}`;
     const statement = encode(ResultStatement, { ...header, resultRoot: header.hash });
     const digest = this.computeDigest("tuvalo/result-vote", statement);
     const signers = new Set<number>();
@@ -124,7 +132,10 @@ export class ChainVerifier {
           --epoch
         )
           this.endHeights.set(epoch, header.height);
-        return;
+        return {
+          header,
+          signatures: signatures.slice(0, signers.size).sort((left, right) => left.signer - right.signer),
+        };
       }
     }
     throw new VerificationError(`${description} is not signed by more than ${thirdCount}/3 of the stake`);

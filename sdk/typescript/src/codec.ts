@@ -141,6 +141,12 @@ export const bytes16 = fixedBytes(16);
 export const bytes32 = fixedBytes(32);
 export const bytes64 = fixedBytes(64);
 
+/** Whatever follows, as the last field. */
+export const remainingBytes: Codec<Uint8Array> = {
+  read: (reader) => reader.readBytes(reader.bytes.length - reader.offset),
+  write: (writer, value) => writer.writeBytes(value),
+};
+
 export const string: Codec<string> = {
   read: (reader) => new TextDecoder().decode(reader.readBytes(u32.read(reader))),
   write(writer, value) {

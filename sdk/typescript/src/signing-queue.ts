@@ -108,7 +108,12 @@ export class SigningQueue {
     const salts = randomBytes(saltSize * slice.length);
     const unsigned = slice.map(({ order, body, kind, requiresPredecessor, expiryBlocks }, index) => {
       const position = kind === "register" ? undefined : this.stream.takePosition(requiresPredecessor);
-      const { height, timeMs } = this.session.head.computeExpiry(expiryBlocks, verifier.genesis.blockIntervalMs, nowMs);
+      const { height, timeMs } = this.session.head.computeExpiry(
+        expiryBlocks,
+        verifier.genesis.blockIntervalMs,
+        nowMs,
+        this.session.link?.minRoundTripMs,
+      );
       const expiry = { height: kind === "ordered" ? this.stream.raiseExpiryHeight(height) : height, timeMs };
       const salt = salts.subarray(saltSize * index, saltSize * (index + 1));
       const action = commitAction(

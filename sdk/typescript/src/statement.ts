@@ -5,13 +5,21 @@ import { randomBytes } from "@noble/hashes/utils.js";
 
 import { ChainVerifier } from "./chain-verifier.js";
 import { decode, encode } from "./codec.js";
+import { computeTaggedHash } from "./crypto/hash.js";
 import type { ViewerKey } from "./crypto/keys.js";
 import { verifyMerklePath, verifyMerkleProof } from "./crypto/merkle.js";
 import { StealthChannel } from "./crypto/stealth.js";
 import { toError, VerificationError } from "./errors.js";
 import { maxRangeCount, ObserverClient } from "./observer-client.js";
 import type { ResultHeader } from "./schema/chain.js";
-import { CompleteBuckets, IndexSummary, LookupReply, LookupRequest, Note } from "./schema/statement.js";
+import {
+  CompleteBuckets,
+  IndexSummary,
+  LookupReply,
+  LookupRequest,
+  Note,
+  ProvenPublicResult,
+} from "./schema/statement.js";
 import type { CompleteBucket } from "./schema/statement.js";
 
 export interface StatementOptions {
@@ -86,7 +94,7 @@ class EpochScan {
   constructor(
     private readonly observer: ObserverClient,
     summary: IndexSummary,
-    private readonly epoch: number,
+    readonly epoch: number,
     { viewerKey, bucketSize = 4 }: StatementOptions,
   ) {
     const { verifier } = observer;
@@ -231,6 +239,26 @@ class EpochScan {
   }
 }
 
+/** An epoch starts a few blocks after its announcement, and a checkpoint can lie between the two. */
+async function verifyEpochStart(
+  observer: ObserverClient,
+  firstHeight: bigint,
+  tip: ResultHeader,
+  epoch: number,
+): Promise<void> {
+  const path = `public-result?height=${firstHeight}&tip=${tip.height}`;
+  const { proof, publicResult } = await observer.fetchValue(ProvenPublicResult, path);
+  const { header, historyPath } = proof;
+  const isInHistory = equalBytes(header.hash, tip.hash) || verifyMerklePath(tip.historyRoot, header.hash, historyPath);
+  const isEpochStart =
+    equalBytes(computeTaggedHash("tuvalo/public-result", publicResult), header.publicHash) &&
+    ((publicResult[0] ?? 0) & 1) === 1;
+  if (!isInHistory || header.height !== firstHeight || header.epoch + (isEpochStart ? 0 : 1) > epoch)
+    throw new VerificationError(
+      `it starts at height ${firstHeight}, and has not proven that it holds epoch ${epoch} whole`,
+    );
+}
+
 async function scanEpochs(observer: ObserverClient, options: StatementOptions): Promise<Statement> {
   const { fromEpoch = 1 } = options;
   const summary = await observer.fetchValue(IndexSummary, `index?from=${fromEpoch}`);
@@ -241,6 +269,12 @@ async function scanEpochs(observer: ObserverClient, options: StatementOptions): 
   const getStartHeight = (epoch: number) => (observer.verifier.getAnnouncementHeight(epoch) ?? 0n) + 1n;
   let unprovenHeight = getStartHeight(fromEpoch);
   let unprovenScans: EpochScan[] = [];
+  const proveAbsence = async (scan: EpochScan, height: bigint) => {
+    const { firstHeight, tip } = summary;
+    if (height < firstHeight && (scan.entries.at(-1)?.height ?? 0n) < firstHeight)
+      await verifyEpochStart(observer, firstHeight, tip.header, scan.epoch);
+    return scan.proveAbsence(height < firstHeight ? firstHeight : height);
+  };
   for (let epoch = fromEpoch; epoch <= summary.tip.header.epoch; ++epoch) {
     const scan = new EpochScan(observer, summary, epoch, options);
     await scan.checkBucketSize();
@@ -262,19 +296,14 @@ async function scanEpochs(observer: ObserverClient, options: StatementOptions): 
       entries.push(entry);
     }
     if (options.provesCompleteness === true) {
-      unprovenHeight = await scan.proveAbsence(scan.entries.at(-1)?.height ?? unprovenHeight);
+      unprovenHeight = await proveAbsence(scan, scan.entries.at(-1)?.height ?? unprovenHeight);
     } else if (options.trustsObserver !== true) {
       // A start at the last entry's height would show the observer its output.
       if (scan.entries.length > 0) [unprovenHeight, unprovenScans] = [getStartHeight(epoch), []];
       unprovenScans.push(scan);
     }
   }
-  if (unprovenScans.length > 0 && unprovenHeight < summary.firstHeight) {
-    if ((entries.at(-1)?.height ?? 0n) < summary.firstHeight)
-      throw new Error(`it starts at height ${summary.firstHeight}, and cannot prove earlier ones: set trustsObserver`);
-    unprovenHeight = summary.firstHeight;
-  }
-  for (const scan of unprovenScans) unprovenHeight = await scan.proveAbsence(unprovenHeight);
+  for (const scan of unprovenScans) unprovenHeight = await proveAbsence(scan, unprovenHeight);
   return { height: summary.tip.header.height, timeMs: summary.tip.header.timeMs, entries };
 }
 

@@ -3,6 +3,7 @@ import { EventEmitter } from "node:events";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { AccountClient } from "./account-client.js";
+import { CertificateRelay } from "./certificate-relay.js";
 import { defaultExpiryBlocks, maxExpiryBlocks } from "./chain-head.js";
 import { ChainVerifier } from "./chain-verifier.js";
 import { encode } from "./codec.js";
@@ -21,7 +22,7 @@ import { AccountSnapshot, ActionBody, MarketsSnapshot } from "./schema/trading.j
 import type { AccountOperation, AccountUpdate, PlaceOrder, TradingAction } from "./schema/trading.js";
 import { SigningPool } from "./signing-pool.js";
 import type { QueuedOrder } from "./signing-queue.js";
-import { formatMarketUnits, SnapshotRead } from "./snapshot-read.js";
+import { SnapshotRead } from "./snapshot-read.js";
 import type { ReadContext, ReadQuery } from "./snapshot-read.js";
 import { openTlsTransport, parseAddress } from "./transport.js";
 import type { OpenTransport } from "./transport.js";
@@ -119,7 +120,6 @@ export class Trader extends EventEmitter<TraderEvents> {
   private readonly pool: SigningPool;
   private readonly client: AccountClient;
   private readonly readContext: ReadContext;
-  private lastMarketsHeight = 0n;
   private closeReason: string | undefined;
   private lastFailure = "no validator has answered";
   private reportedState: TraderStatus["state"] = "connecting";
@@ -164,6 +164,9 @@ export class Trader extends EventEmitter<TraderEvents> {
       session,
       witnesses,
       offsets,
+      relay: new CertificateRelay(this.context.verifier),
+      slowHolders: new Set(),
+      confirmedEncodings: new Map(),
       lastConfirmers: undefined,
       lastReadHeight: 0n,
       getUpdateHeight: () => this.client.getUpdateHeight(),
@@ -264,25 +267,18 @@ export class Trader extends EventEmitter<TraderEvents> {
     return this.requestAccount("accountSummaryRequest");
   }
 
-  /** Names and units are confirmed while enough stake answers. The rest is one validator's word. An id is an index. */
+  /** More than a third of stake has given this answer. A market's id is its index. */
   readMarkets(): Promise<MarketsSnapshot> {
     return this.readSnapshot({
       subject: "markets",
       codec: MarketsSnapshot,
-      formatUnits: ({ markets }) => formatMarketUnits(markets.map(({ parameters }) => parameters)),
-      sendRequest: (link, timeoutMs) =>
-        link.requestReply({ kind: "marketsRequest", requestId: link.allocateRequestId() }, "marketsReply", timeoutMs),
+      request: { kind: "marketsRequest", requestId: 0n },
     });
   }
 
   private requestAccount(kind: "accountRequest" | "accountSummaryRequest"): Promise<AccountSnapshot> {
-    const account = this.context.signer.accountId;
-    return this.readSnapshot({
-      subject: "account",
-      codec: AccountSnapshot,
-      sendRequest: (link, timeoutMs) =>
-        link.requestReply({ kind, requestId: link.allocateRequestId(), account }, "accountReply", timeoutMs),
-    });
+    const request = { kind, requestId: 0n, account: this.context.signer.accountId };
+    return this.readSnapshot({ subject: "account", codec: AccountSnapshot, request });
   }
 
   private enqueueAction(body: ActionBody, options: SubmitOptions): OrderHandle {
@@ -319,12 +315,7 @@ export class Trader extends EventEmitter<TraderEvents> {
       // In a halt, too few validators may be left to show it.
       if (!session.isSynchronized && !(link.isStalled && performance.now() > stallDeadlineMs))
         await this.retryWithNewStatus(link, "the validator has shown no new block");
-      const minHeight = getMaxHeight(
-        session.head.height,
-        tracker.deliveredHeight,
-        this.readContext.lastReadHeight,
-        query.subject === "markets" ? this.lastMarketsHeight : 0n,
-      );
+      const minHeight = getMaxHeight(session.head.height, tracker.deliveredHeight, this.readContext.lastReadHeight);
       read ??= new SnapshotRead(this.readContext, query, minHeight);
       const answer = await read.runRound();
       if (answer !== undefined) return answer;
@@ -335,9 +326,6 @@ export class Trader extends EventEmitter<TraderEvents> {
       Math.min(read?.transferMs ?? 0, maxReadExtensionMs),
     );
     if ("reason" in result) throw new Error(`cannot read the ${query.subject}: ${result.reason}`);
-    // An implausible height must not block later reads.
-    if (query.subject === "markets" && result.snapshot.height <= session.head.height + BigInt(maxExpiryBlocks))
-      this.lastMarketsHeight = getMaxHeight(this.lastMarketsHeight, result.snapshot.height);
     return result.snapshot;
   }
 

@@ -24,7 +24,7 @@ export interface LinkContext {
 }
 
 interface Waiter {
-  readonly kind: ValidatorMessage["kind"];
+  readonly kinds: readonly ValidatorMessage["kind"][];
   accept(message: ValidatorMessage): boolean;
   reject(cause: Error): void;
 }
@@ -47,9 +47,12 @@ export class ValidatorLink {
   private readonly statusRequests: { knownHeight: bigint; timeMs: number }[] = [];
   /** When the request left that the latest status answers. Undefined if that status was pushed. */
   statusRequestTimeMs: number | undefined;
+  minRoundTripMs: number | undefined;
   /** The validator's own word for its newest result, and for whether that is too old. */
   height = 0n;
   isStalled = false;
+  /** False for a validator of release 0.4.0, which serves neither digests nor certificates. */
+  hasStatedVersions = false;
   /** Resolves with the cause. */
   readonly closed: Promise<Error>;
 
@@ -71,7 +74,7 @@ export class ValidatorLink {
   get isReceiving(): boolean {
     if (this.transfer === undefined || performance.now() - this.transfer.progressTimeMs > maxTransferPauseMs)
       return false;
-    return [...this.waiters].some(({ kind }) => longReplyKinds.includes(kind));
+    return [...this.waiters].some(({ kinds }) => kinds.some((kind) => longReplyKinds.includes(kind)));
   }
 
   get awaitsStatus(): boolean {
@@ -148,17 +151,20 @@ export class ValidatorLink {
   /** Resolves with the next message of `kind`, with the request's id if it has one. A timeout closes the link. */
   requestReply<Kind extends ValidatorMessage["kind"]>(
     request: TraderMessage,
-    kind: Kind,
+    kind: Kind | Kind[],
     timeoutMs: number,
   ): Promise<MessageOf<Kind>> {
-    const requestId = "requestId" in request ? request.requestId : undefined;
+    const innerRequest = request.kind === "digestRequest" ? request.request : request;
+    const requestId = "requestId" in innerRequest ? innerRequest.requestId : undefined;
+    const kinds: ValidatorMessage["kind"][] = Array.isArray(kind) ? kind : [kind];
     return new Promise<MessageOf<Kind>>((resolve, reject) => {
       this.abortController.signal.throwIfAborted();
-      const timer = this.closeAfter(timeoutMs, kind);
+      const timer = this.closeAfter(timeoutMs, kinds.join(" or "));
       this.waiters.add({
-        kind,
+        kinds,
         accept(message) {
-          if (message.kind !== kind || ("requestId" in message && message.requestId !== requestId)) return false;
+          if (!kinds.includes(message.kind) || ("requestId" in message && message.requestId !== requestId))
+            return false;
           clearTimeout(timer);
           resolve(message as MessageOf<Kind>);
           return true;
@@ -200,6 +206,7 @@ export class ValidatorLink {
     // A reply has a certificate unless the request knew its height. A pushed status never has one.
     const isReply = request !== undefined && (certificate !== undefined || height <= request.knownHeight);
     this.statusRequestTimeMs = isReply ? this.statusRequests.shift()?.timeMs : undefined;
+    if (isReply) this.minRoundTripMs = Math.min(this.minRoundTripMs ?? Infinity, performance.now() - request.timeMs);
     this.height = height;
     this.isStalled = state !== "live";
   }
@@ -213,6 +220,7 @@ export class ValidatorLink {
       if (message.kind === "genesisReply") this.context.verifier.addGenesis(message.genesis);
       if (message.kind === "epochProofs")
         for (const proof of message.proofs) this.context.verifier.addEpochProof(proof);
+      if (message.kind === "versionRange") this.hasStatedVersions = true;
       if (message.kind === "status") this.recordStatus(message);
       if (message.kind === "provenUpdates") this.height = message.certificate.header.height;
       this.onMessage?.(message);

@@ -10,7 +10,7 @@ import { test } from "node:test";
 import { decode, encode, readStatement } from "@tuvalo/sdk";
 
 import { Devnet, waitUntil } from "../../../tests/harness/devnet.js";
-import { LookupReply } from "../dist/schema/statement.js";
+import { IndexSummary, LookupReply } from "../dist/schema/statement.js";
 import { connectTrader, expiryBlocks, readKeys, submitUntilSaved } from "./support.js";
 
 test("C12: an epoch's last fill that an observer omits shows in the next position", async (context) => {
@@ -59,4 +59,37 @@ test("C12: an epoch's last fill that an observer omits shows in the next positio
   await once(proxy.listen(0, "127.0.0.1"), "listening");
   context.after(() => proxy.close().closeAllConnections());
   await assert.rejects(readFrom(`http://127.0.0.1:${proxy.address().port}`), /the position does not add up/);
+});
+
+test("C38: an observer that starts with an epoch proves that an account has no entry in it", async (context) => {
+  const devnet = await Devnet.start("--traders", 1, "--markets", 1, "--epoch-blocks", 200, "--proof-profile", "none");
+  context.after(() => devnet.stop());
+  const { chain_id: chainId, observers } = await devnet.readNodes();
+  const { viewerKey } = await readKeys(devnet, 0);
+  const fetchJson = async (path) => (await fetch(observers[0].http_url + path)).json();
+  const { entries } = await waitUntil("the observer has the deposit", async () => {
+    const statement = await readStatement({ chainId, observerUrl: observers[0].http_url, viewerKey });
+    return statement.entries.length > 0 && statement;
+  });
+  const fromEpoch = entries.at(-1).epoch + 1;
+  let firstHeight = entries.at(-1).height;
+  const fetchEpoch = (height) =>
+    waitUntil("the block is stored", async () => (await fetchJson(`/v1/blocks/${height}`)).epoch);
+  while ((await fetchEpoch(firstHeight)) < fromEpoch) ++firstHeight;
+  await fetchEpoch(firstHeight + 2n);
+
+  const proxy = createServer(async (request, response) => {
+    const body = request.method === "POST" ? Buffer.concat(await request.toArray()) : undefined;
+    const upstream = await fetch(observers[0].http_url + request.url, { method: request.method, body });
+    const bytes = new Uint8Array(await upstream.arrayBuffer());
+    if (!request.url.startsWith("/v1/raw/index")) return response.end(bytes);
+    return response.end(encode(IndexSummary, { ...decode(IndexSummary, bytes), firstHeight, firstEpoch: fromEpoch }));
+  });
+  await once(proxy.listen(0, "127.0.0.1"), "listening");
+  context.after(() => proxy.close().closeAllConnections());
+  const options = { chainId, observerUrl: `http://127.0.0.1:${proxy.address().port}`, viewerKey, fromEpoch };
+  for (const provesCompleteness of [false, true])
+    assert.deepEqual((await readStatement({ ...options, provesCompleteness })).entries, []);
+  ++firstHeight;
+  await assert.rejects(readStatement(options), /has not proven that it holds epoch/);
 });

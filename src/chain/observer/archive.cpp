@@ -325,15 +325,23 @@ Result<std::vector<api::ProvenPublicResult>, HttpError> Archive::prove_market_re
   }
   std::vector<api::ProvenPublicResult> results;
   if (after >= tip_height) return results;
-  const protocol::Hashed<protocol::ResultHeader> tip = TUVALO_TRY(get_header(tip_height));
-  const crypto::MerkleNodeReader read_node = std::bind_front(&HistoryFile::read_node, &*history_file_);
+  TUVALO_TRY(get_header(tip_height));
   for (const Height height : TUVALO_TRY(index_->find_market_heights(after, api::max_market_result_count))) {
     if (height > tip_height) break;
-    api::ProvenHeight proof = TUVALO_TRY(prove_outputs(height, {}, tip, read_node));
-    api::PublishedResult published = TUVALO_TRY(api::read_published_result(*results_, height));
-    results.push_back({std::move(proof), std::move(published.public_result)});
+    results.push_back(TUVALO_TRY(prove_public_result(height, tip_height)));
   }
   return results;
+}
+
+Result<api::ProvenPublicResult, HttpError> Archive::prove_public_result(Height height, Height tip_height) const {
+  if (height > tip_height)
+    return tl::unexpected(HttpError(400, fmt::format("height {} is above tip {}", height, tip_height)));
+  TUVALO_TRY(get_header(height));
+  const protocol::Hashed<protocol::ResultHeader> tip = TUVALO_TRY(get_header(tip_height));
+  const crypto::MerkleNodeReader read_node = std::bind_front(&HistoryFile::read_node, &*history_file_);
+  api::ProvenHeight proof = TUVALO_TRY(prove_outputs(height, {}, tip, read_node));
+  api::PublishedResult published = TUVALO_TRY(api::read_published_result(*results_, height));
+  return api::ProvenPublicResult{std::move(proof), std::move(published.public_result)};
 }
 
 Result<OutputPosition, HttpError> Archive::find_address(const crypto::StealthAddress& address) const {

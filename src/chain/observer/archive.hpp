@@ -71,6 +71,8 @@ class Archive {
   // The first results above `after` and up to `tip_height` that change markets, proven against that height's header.
   Result<std::vector<api::ProvenPublicResult>, api::HttpError> prove_market_results(protocol::Height after,
                                                                                     protocol::Height tip_height) const;
+  Result<api::ProvenPublicResult, api::HttpError> prove_public_result(protocol::Height height,
+                                                                      protocol::Height tip_height) const;
   // Costs one index lookup per epoch, from the newest.
   Result<OutputPosition, api::HttpError> find_address(const crypto::StealthAddress& address) const;
 

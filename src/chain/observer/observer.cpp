@@ -53,6 +53,11 @@ void add_index_routes(api::PublicApi& public_api, const Archive& archive, Worker
     const Height tip_height(TUVALO_TRY(api::get_integer_parameter(request, "tip")));
     return api::make_binary_response(TUVALO_TRY(archive.prove_market_results(after, tip_height)));
   });
+  public_api.add_route("GET", "/v1/raw/public-result", [&archive](const net::HttpRequest& request) -> HttpResult {
+    const Height height(TUVALO_TRY(api::get_integer_parameter(request, "height")));
+    const Height tip_height(TUVALO_TRY(api::get_integer_parameter(request, "tip")));
+    return api::make_binary_response(TUVALO_TRY(archive.prove_public_result(height, tip_height)));
+  });
   public_api.add_route("POST", "/v1/raw/lookup", [&archive, &pool](const net::HttpRequest& request) -> HttpResult {
     const Result<api::LookupRequest> lookup = decode<api::LookupRequest>(to_bytes(request.body));
     if (!lookup) return tl::unexpected(api::HttpError(400, lookup.error().message));

@@ -10,7 +10,7 @@
 
 namespace tuvalo::observer {
 
-// Adds /v1/raw/index, /v1/raw/lookup, /v1/raw/market-changes and /v1/raw/history.
+// Adds /v1/raw/index, /v1/raw/lookup, /v1/raw/market-changes, /v1/raw/public-result and /v1/raw/history.
 void add_index_routes(api::PublicApi& public_api, const Archive& archive, WorkerPool& pool);
 
 class Observer {

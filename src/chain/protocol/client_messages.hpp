@@ -15,6 +15,9 @@ inline constexpr size_t max_validator_frame_bytes = 64 << 20;
 inline constexpr size_t max_submit_envelope_count = 512;
 // For one LoginRequest or DropRequest.
 inline constexpr size_t max_request_account_count = 256;
+inline constexpr size_t max_message_certificate_count = 16;
+// A snapshot with a longer encoding answers a DigestRequest with its digest.
+inline constexpr size_t max_inline_snapshot_bytes = 512;
 
 // From the trader.
 
@@ -117,8 +120,37 @@ struct MarketsRequest {
   TUVALO_FIELDS(request_id)
 };
 
+// The next four go only to a validator that has sent its VersionRange.
+
+// The reply is a DigestReply in place of a long snapshot, and otherwise that of `request`.
+struct DigestRequest {
+  std::variant<AccountRequest, AccountSummaryRequest, MarketsRequest> request;
+  TUVALO_FIELDS(request)
+};
+
+// For the snapshot of a recent DigestReply. The reply is an AccountReply, or without `account` a MarketsReply.
+struct SnapshotRequest {
+  uint64_t request_id = 0;
+  std::optional<AccountId> account;
+  Hash digest{};
+  TUVALO_FIELDS(request_id, account, digest)
+};
+
+// For the validator's newest certificates.
+struct CertificatesRequest {
+  Height after;
+  TUVALO_FIELDS(after)
+};
+
+// Answers CertificatesRequest. A trader passes them on to validators that a halt has left without them.
+struct Certificates {
+  std::vector<ResultCertificate> certificates;  // Ascending.
+  TUVALO_FIELDS(certificates)
+};
+
 using TraderMessage = std::variant<Hello, LoginRequest, Submit, StatusRequest, UpdatesRequest, DropRequest,
-                                   AccountRequest, MarketsRequest, AccountSummaryRequest, PromiseRequest, Subscribe>;
+                                   AccountRequest, MarketsRequest, AccountSummaryRequest, PromiseRequest, Subscribe,
+                                   DigestRequest, SnapshotRequest, CertificatesRequest, Certificates>;
 
 // From the validator.
 
@@ -272,8 +304,28 @@ struct MarketsReply {
   TUVALO_FIELDS(request_id, result)
 };
 
+using Snapshot = std::variant<AccountSnapshot, MarketsSnapshot>;
+
+inline Height get_snapshot_height(const Snapshot& snapshot) {
+  return std::visit([](const auto& alternative) { return alternative.height; }, snapshot);
+}
+
+// `encoding` is that of an AccountSnapshot or a MarketsSnapshot.
+inline Hash compute_snapshot_digest(ByteView encoding) {
+  return crypto::compute_tagged_hash("tuvalo/read-snapshot", encoding);
+}
+
+struct DigestReply {
+  uint64_t request_id = 0;
+  Height height;
+  Hash digest{};
+  TUVALO_FIELDS(request_id, height, digest)
+};
+
+// VersionRange precedes the first Status, if Hello names protocol version 3 or later.
 using ValidatorMessage =
     std::variant<Disconnect, GenesisReply, EpochProofs, Status, LoginReply, Preconfirmation, Refusals, ProvenUpdates,
-                 UpdatesReply, DropReply, AccountReply, MarketsReply, LeaderSchedule, PromiseDeclined, OpenRound>;
+                 UpdatesReply, DropReply, AccountReply, MarketsReply, LeaderSchedule, PromiseDeclined, OpenRound,
+                 VersionRange, DigestReply, Certificates>;
 
 }  // namespace tuvalo::protocol

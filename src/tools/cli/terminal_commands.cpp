@@ -112,7 +112,10 @@ void add_read_commands(Command& root) {
                return terminal::describe_balance(session.get_account_id(), TUVALO_TRY(session.read_account_summary()));
              });
   set_report(root.add_command("markets", "List the markets with their oracle prices, ticks and lots"), "markets --json",
-             [](Session& session) { return terminal::describe_markets(session.get_markets()); });
+             [](Session& session) -> Result<terminal::Report> {
+               TUVALO_TRY(session.read_markets());
+               return terminal::describe_markets(session.get_markets());
+             });
 }
 
 void add_account_commands(Command& root) {

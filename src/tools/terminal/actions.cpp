@@ -72,12 +72,13 @@ WithdrawalAuthorization get_withdrawal(const SavedAction& action) {
 
 }  // namespace
 
-Result<std::optional<MarketId>> find_market_filter(const Session& session, const std::optional<std::string>& name) {
+Result<std::optional<MarketId>> find_market_filter(Session& session, const std::optional<std::string>& name) {
   if (!name) return std::nullopt;
-  return TUVALO_TRY(find_market(session.get_markets(), *name))->id;
+  return TUVALO_TRY(session.find_market_id(*name));
 }
 
 Result<Report> place_order(Session& session, const OrderRequest& request) {
+  TUVALO_TRY(session.find_market_id(request.market));
   PlaceOrder order = TUVALO_TRY(make_order(request, session.get_markets()));
   if (order.trigger != TriggerType::none && !request.reduce_only && !request.may_open_position) {
     order.reduce_only = TUVALO_TRY(reduces_position(session, order));
@@ -134,7 +135,13 @@ Result<Report> cancel_all_orders(Session& session, const std::optional<std::stri
   };
   const SavedAction saved = session.get_saved_action();
   const std::optional<AccountSnapshot> snapshot = choose_initial_snapshot(read.get(), saved);
-  if (!snapshot) return fail_report("the open orders could not be read before the cancel");
+  if (!snapshot) {
+    Report report = describe_finality(progress);
+    report.insert(
+        {{"cancelled_orders", nullptr},
+         {"note", "any open orders were cancelled; they are not listed, because the cancel overtook their read"}});
+    return report;
+  }
   std::optional<std::vector<TradingEvent>> events;
   const auto collect_events = [&](std::span<const AccountUpdate> updates) {
     events = collect_cancellations(*snapshot, updates, saved, action.market);
@@ -150,9 +157,9 @@ Result<Report> cancel_all_orders(Session& session, const std::optional<std::stri
 }
 
 Result<Report> set_leverage(Session& session, std::string_view market_name, uint16_t leverage) {
-  const Market& market = *TUVALO_TRY(find_market(session.get_markets(), market_name));
-  Report report = describe_finality(TUVALO_TRY(session.execute(SetLeverage{market.id, leverage})));
-  report.insert({{"market", market.parameters.name}, {"leverage", leverage}});
+  const MarketId market = TUVALO_TRY(session.find_market_id(market_name));
+  Report report = describe_finality(TUVALO_TRY(session.execute(SetLeverage{market, leverage})));
+  report.insert({{"market", session.get_markets().get_market(market).parameters.name}, {"leverage", leverage}});
   return report;
 }
 

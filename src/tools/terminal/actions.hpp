@@ -8,7 +8,7 @@
 namespace tuvalo::terminal {
 
 // Nothing for an absent `name`.
-[[nodiscard]] Result<std::optional<protocol::MarketId>> find_market_filter(const Session& session,
+[[nodiscard]] Result<std::optional<protocol::MarketId>> find_market_filter(Session& session,
                                                                            const std::optional<std::string>& name);
 
 [[nodiscard]] Result<Report> place_order(Session& session, const OrderRequest& request);

@@ -4,6 +4,7 @@
 #include "gateway/refusals.hpp"
 #include "gateway/view_format.hpp"
 #include "launch/genesis_file.hpp"
+#include "terminal/order_request.hpp"
 
 namespace tuvalo::terminal {
 namespace {
@@ -66,7 +67,6 @@ Result<std::unique_ptr<Session>> Session::open(const SessionOptions& options, co
     session->halt_height_ = status.height;
 
   session->markets_ = TUVALO_TRY(Markets::create_from_genesis(*trader_options.client.verifier->get_genesis()));
-  TUVALO_TRY(session->read_markets());
   return session;
 }
 
@@ -76,9 +76,14 @@ Result<> Session::read_markets() {
   return {};
 }
 
+Result<protocol::MarketId> Session::find_market_id(std::string_view name) {
+  if (!find_market(*markets_, name)) TUVALO_TRY(read_markets());
+  return TUVALO_TRY(find_market(*markets_, name))->id;
+}
+
 Result<> Session::require_market(protocol::MarketId id) {
   if (!markets_->has_market(id)) TUVALO_TRY(read_markets());
-  if (!markets_->has_market(id)) return make_error("the validator does not list market {}, which the account uses", id);
+  if (!markets_->has_market(id)) return make_error("the validators do not list market {}, which the account uses", id);
   return {};
 }
 
@@ -154,7 +159,7 @@ std::string Session::explain_refusal(const protocol::AccountOperation& operation
   if (const auto* action = std::get_if<protocol::TradingAction>(&operation)) {
     const auto market =
         std::visit([](const auto& each) { return std::optional<protocol::MarketId>(each.market); }, *action);
-    return market ? gateway::explain_refusal(get_name(*reason), markets_->get_market(*market)) : "";
+    return market && read_markets() ? gateway::explain_refusal(get_name(*reason), markets_->get_market(*market)) : "";
   }
   if (*reason != TradingRefusal::insufficient_margin && *reason != TradingRefusal::stale_oracle) return "";
   const Result<protocol::AccountSnapshot> account = read_account_summary();

@@ -48,8 +48,12 @@ class Session : private client::Listener {
   const protocol::ChainId& get_chain_id() const { return chain_id_; }
   const protocol::AccountId& get_account_id() const { return trader_->get_account_id(); }
   client::ClientStatus get_status();
-  // The name, tick and lot of a genesis market are checked against the genesis. An account read may replace them.
+  // Those of the genesis until they are read, which any other call may do. Names, ticks and lots never change, so a
+  // cancel needs no read.
   const Markets& get_markets() const { return *markets_; }
+  [[nodiscard]] Result<> read_markets();
+  // Reads the markets if none is named `name`.
+  [[nodiscard]] Result<protocol::MarketId> find_market_id(std::string_view name);
   [[nodiscard]] Result<protocol::AccountSnapshot> read_account();
   [[nodiscard]] Result<protocol::AccountSnapshot> read_account_summary();
   // Does not block, and does not check the snapshot's markets.
@@ -82,7 +86,6 @@ class Session : private client::Listener {
   explicit Session(Duration timeout) : timeout_(timeout) {}
   void on_saved(const client::OrderRef& order, const client::Saved& saved) override;
   void on_update(const protocol::ResultHeader& header, const protocol::AccountUpdate& update) override;
-  Result<> read_markets();
   Result<protocol::AccountSnapshot> require_markets(protocol::AccountSnapshot snapshot);
   Result<client::OrderProgress> wait_until_saved(const client::OrderHandle& handle);
   // A sentence that names the broken limit, or an empty string.

@@ -59,11 +59,10 @@ class Client {
   // validators have shown that the chain is halted. The state is then `stalled`. It has no timeout.
   virtual void synchronize(std::function<void()> on_synchronized) = 0;
 
-  // More than a third of stake has given each answer about an account, and the markets' names and units unless too
-  // little of it answers for 1 s. The rest of the markets is one validator's word. The height is no lower than the
-  // client's when the call was made, than that of an earlier read of the kind, or than any
-  // AccountOptions::resume_after. In a stall it can be below the client's, but not below the account's latest update. A
-  // read fails after 5 s unless a reply is arriving.
+  // More than a third of stake has given each answer. The height is no lower than the client's when the call was made,
+  // than that of an earlier read, or than any AccountOptions::resume_after. In a stall it can be lower, but not below
+  // the account's latest update or an earlier read of the same subject. A read fails after 5 s unless a reply is
+  // arriving.
   virtual void read_account(const protocol::AccountId& account,
                             std::function<void(Result<protocol::AccountSnapshot>)> on_read) = 0;
   // The same without AccountView::open_orders: use it for balances and positions.

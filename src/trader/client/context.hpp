@@ -36,6 +36,8 @@ struct Context {
   boost::unordered_flat_map<protocol::AccountId, AccountIndex, FixedBytesHash> account_indexes;
   bool has_unsupported_epoch = false;  // From then on every connection fails with a message that names both versions.
   protocol::Height resumed_height;     // The highest AccountOptions::resume_after.
+  // A primary with every account logged in has reached it, and so has announced every update up to it.
+  protocol::Height subscribed_height;
   // How long one frame may keep arriving. It doubles whenever a frame exceeds it.
   Duration transfer_timeout = 4s;
 

@@ -1,6 +1,4 @@
 // The client's own validator, number 0, lies about the account or withholds its updates.
-#include <gtest/gtest-spi.h>
-
 #include "client/client_testing.hpp"
 
 namespace tuvalo::client {
@@ -99,40 +97,94 @@ TEST_P(FaultyValidatorTest, AForgedMarketThatComesLateIsOutvoted) {
   EXPECT_EQ(read_markets().value().markets.at(0).parameters.name, "BTCUSDC");
 }
 
-TEST_P(FaultyValidatorTest, MarketsWithConfirmedUnitsAreReadFromOneValidator) {
-  ASSERT_TRUE(read_markets());
-  chain.loop.run_for(500ms);
-  size_t reply_count = 0;
+TEST_P(FaultyValidatorTest, LongMarketsAreTransferredOnce) {
+  chain.markets.resize(120);
+  size_t copy_count = 0;
   intercept_messages<protocol::MarketsReply>(chain, GetParam(),
-                                             [&](const auto& /*reply*/) { return ++reply_count > 0; });
-  ASSERT_TRUE(read_markets());
+                                             [&](const auto& /*reply*/) { return ++copy_count > 0; });
+  EXPECT_EQ(read_markets().value().markets.size(), 120);
   chain.loop.run_for(500ms);
-  EXPECT_EQ(reply_count, 1);
+  EXPECT_EQ(copy_count, 1);
 }
 
-TEST_P(FaultyValidatorTest, KnownIssueC39AForgedPriceIsReturned) {
-  ASSERT_TRUE(read_markets());
-  intercept_messages<protocol::MarketsReply>(chain, 1, [](protocol::MarketsReply& reply) {
+TEST_P(FaultyValidatorTest, AForgedPriceIsOutvoted) {
+  intercept_messages<protocol::MarketsReply>(chain, max_faulty_count, [](protocol::MarketsReply& reply) {
     std::get<protocol::MarketsSnapshot>(reply.result).markets.at(0).status.oracle_price = protocol::Price(9);
     return true;
   });
-  const protocol::Price price = read_markets().value().markets.at(0).status.oracle_price;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(price, protocol::Price(0)) << "C39: the price is one validator's word", "C39: ");
+  for (const size_t market_count : {120, 1}) {
+    chain.markets.resize(market_count);
+    EXPECT_EQ(read_markets().value().markets.at(0).status.oracle_price, protocol::Price(0));
+  }
 }
 
-TEST_P(FaultyValidatorTest, KnownIssueC40AReadTransfersSeveralCopies) {
+TEST_P(FaultyValidatorTest, ALargeAccountIsTransferredOnce) {
+  chain.open_order_count = 9000;
   size_t copy_count = 0;
   intercept_messages<AccountReply>(chain, GetParam(), [&](const auto& /*reply*/) { return ++copy_count > 0; });
-  ASSERT_TRUE(read_account());
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(copy_count, 1) << "C40: each validator sends the whole account", "C40: ");
+  EXPECT_EQ(read_account().value().view.open_orders.size(), 9000);
+  chain.loop.run_for(500ms);
+  EXPECT_EQ(copy_count, 1);
 }
 
-TEST_P(FaultyValidatorTest, OneValidatorAloneGivesTheMarketsButNotTheAccount) {
+TEST_P(FaultyValidatorTest, ValidatorsThatWithholdTheCopyDelayOnlyOneRead) {
+  chain.open_order_count = 100;
+  intercept_messages<AccountReply>(chain, max_faulty_count, [](const auto& /*reply*/) { return false; });
+  ASSERT_TRUE(read_account());
+  const Instant start_time = chain.loop.get_now();
+  ASSERT_TRUE(read_account());
+  EXPECT_LT(chain.loop.get_now() - start_time, 100ms);
+}
+
+TEST_P(FaultyValidatorTest, ValidatorsThatStateNoVersionsConfirmWithCopies) {
+  chain.open_order_count = 100;
+  chain.loop.filter_server_frame = [](uint16_t port, Bytes& frame) {
+    if (port == ScriptedChain::get_port(0)) return true;
+    const auto message = decode<protocol::ValidatorMessage>(frame).value();
+    EXPECT_FALSE(std::holds_alternative<protocol::DigestReply>(message));
+    return !std::holds_alternative<protocol::VersionRange>(message);
+  };
+  EXPECT_EQ(read_account().value().view.open_orders.size(), 100);
+}
+
+TEST_P(FaultyValidatorTest, OneValidatorAloneGivesNeitherTheMarketsNorTheAccount) {
   silence_last_validators(GetParam() - 1);
-  EXPECT_TRUE(read_markets());
+  EXPECT_FALSE(read_markets());
   const Result<AccountSnapshot> snapshot = read_account();
   ASSERT_FALSE(snapshot);
   EXPECT_THAT(snapshot.error().message, HasSubstr("more than a third of stake did not confirm"));
+}
+
+TEST_P(FaultyValidatorTest, AHaltWithOneValidatorLeftGivesTheLastConfirmedState) {
+  const Height account_height = read_account().value().height;
+  chain.loop.run_for(3s);
+  const Height markets_height = read_markets().value().height;
+  chain.loop.run_for(500ms);
+  silence_last_validators(GetParam() - 1);
+  intercept_messages<AccountReply>(chain, 1, forge_balance);
+  const auto run_until_stalled = [&] {
+    chain.is_halted = true;
+    chain.loop.run_for(3s);
+  };
+  run_until_stalled();
+  const AccountSnapshot snapshot = read_account().value();
+  EXPECT_EQ(snapshot.height, account_height);
+  EXPECT_EQ(snapshot.view.balance, Money(7));
+  EXPECT_EQ(read_markets().value().height, markets_height);
+
+  for (size_t count = 0; count < protocol::max_expiry_blocks; ++count) make_update();
+  run_until_stalled();
+  EXPECT_FALSE(read_account());
+  EXPECT_FALSE(read_markets());
+}
+
+TEST_P(FaultyValidatorTest, AnAccountWhoseLastUpdateOnlyOneValidatorHasCertifiedIsReadInAHalt) {
+  chain.is_halted = true;
+  for (size_t index = 1; index < GetParam(); ++index) chain.validators[index].stuck_height = chain.get_height();
+  for (int count = 0; count < 3; ++count) chain.make_block();
+  const Height height = make_update();
+  chain.loop.run_for(3s);
+  EXPECT_EQ(read_account().value().height, height);
 }
 
 TEST_P(FaultyValidatorTest, DistantValidatorsThatAreNeverAtOneHeightTogetherConfirmReads) {
@@ -164,9 +216,8 @@ TEST_P(FaultyValidatorTest, AHaltWithOneValidatorAheadGivesTheEarlierStateUnless
   EXPECT_EQ(read_account().value().height, chain.get_height() - 1);
   make_update();
   chain.loop.run_for(3s);
-  const Result<AccountSnapshot> snapshot = read_account();
-  ASSERT_TRUE(!snapshot || snapshot->height == chain.get_height());
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(snapshot) << "C37: the account cannot be read in the halt", "C37: ");
+  // These validators stay behind although they have the certificate.
+  EXPECT_FALSE(read_account());
 }
 
 TEST_P(FaultyValidatorTest, AWithheldUpdateArrivesWithinFiveSecondsWhileAnotherThirdIsSilent) {

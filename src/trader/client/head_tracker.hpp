@@ -46,7 +46,8 @@ class HeadTracker {
   // Whether the latest status showed a stall during such an advance.
   bool is_age_overstated() const { return is_age_overstated_; }
   // Never more than max_expiry_blocks above the verified height, so no block can skip the order as too early.
-  protocol::Expiry estimate_expiry(uint64_t expiry_blocks, Duration block_interval, Instant now) const;
+  protocol::Expiry estimate_expiry(uint64_t expiry_blocks, Duration block_interval, Instant now,
+                                   Duration round_trip = {}) const;
 
  private:
   protocol::Height height_;

@@ -13,7 +13,11 @@ constexpr Duration retry_delay = 20ms;
 constexpr Duration hedge_delay = 100ms;
 constexpr size_t max_backoff_exponent = 3;
 constexpr int64_t handshake_round_trip_count = 4;
-constexpr Duration fallback_delay = 1s;
+// In a stall, a read accepts a lower height after the first delay, relays certificates after the second, and returns an
+// earlier answer after the third.
+constexpr Duration lower_height_delay = 1s;
+constexpr Duration relay_delay = 1500ms;
+constexpr Duration earlier_snapshot_delay = 2500ms;
 // A reply that was abandoned in transit has this long to start arriving from the next validator.
 constexpr Duration transfer_retry_timeout = 2s;
 // The rest wait in the client, so that the validator's own limit is not reached.
@@ -21,13 +25,9 @@ constexpr size_t max_outstanding_count = 32;
 
 namespace {
 
-// What turns ticks and lots into prices and sizes.
-Bytes encode_units(const auto& markets) {
-  Bytes encoding;
-  Encoder encoder(encoding);
-  for (const protocol::MarketParameters& market : markets)
-    encoder.write(market.name, market.tick, market.lot, market.tick_lot_value);
-  return encoding;
+// Prices from below it are too old to stand for those of `height`.
+protocol::Height compute_min_price_height(protocol::Height height) {
+  return height - std::min(height.value, protocol::max_expiry_blocks);
 }
 
 }  // namespace
@@ -41,54 +41,57 @@ void Reader::read_markets(Handler<protocol::MarketsSnapshot> on_read) { add({std
 
 void Reader::add(Read read) {
   read.min_height = std::max(context_.get_known_height(), last_read_height_);
-  if (!read.account) read.min_height = std::max(read.min_height, last_markets_height_);
   read.start_time = context_.get_now();
   read.deadline = read.start_time + read_timeout;
   reads_.emplace(++last_request_id_, std::move(read));
 }
 
 bool Reader::is_receiving() const {
-  return is_busy() && std::ranges::any_of(reads_.begin()->second.requests, [](const auto& entry) {
-           const LinkPtr link = entry.second.link.lock();
-           return link && link->poll_transfer();
-         });
+  const auto is_arriving = [](const auto& entry) {
+    const LinkPtr link = entry.second.link.lock();
+    return link && link->poll_transfer();
+  };
+  return is_busy() && (std::ranges::any_of(reads_.begin()->second.requests, is_arriving) || is_receiving_copy());
+}
+
+bool Reader::is_receiving_copy() const {
+  return std::ranges::any_of(reads_ | std::views::take(max_outstanding_count), [](const auto& entry) {
+    return entry.second.fetch && entry.second.fetch->is_receiving();
+  });
 }
 
 bool Reader::has_honest_validator(const Validators& validators) const {
   return context_.has_stake(validators, protocol::Threshold::one_honest);
 }
 
-// A program needs the markets to send a cancel or to report a halt, also when too little stake is left to confirm them.
-bool Reader::accepts_primary_alone(const Read& read) const {
+bool Reader::has_waited_in_stall(const Read& read, Duration delay) const {
   const Instant now = context_.get_now();
-  const Duration timeout = fallback_delay + 2 * handshake_round_trip_count * round_trip_;
-  if (read.account || now - read.first_vote_time.value_or(read.start_time) < timeout) return false;
-  return !has_honest_validator(read.voters) || context_.head.is_stalled(now, context_.options.timeouts.stall);
+  return now - read.start_time >= delay && context_.head.is_stalled(now, context_.options.timeouts.stall);
 }
 
-// Programs poll the markets for prices, and confirming each reply would multiply that traffic.
-bool Reader::accept_markets(const protocol::MarketsSnapshot& snapshot, bool is_confirmed) {
-  Bytes units = encode_units(snapshot.markets | std::views::transform(&protocol::MarketView::parameters));
-  if (!confirmed_units_) confirmed_units_ = encode_units(context_.get_verifier().get_genesis()->markets);
-  if (!is_confirmed && units != *confirmed_units_) return false;
-  confirmed_units_ = std::move(units);
-  // An implausible height must not block later reads.
-  if (snapshot.height <= context_.head.get_height() + protocol::max_expiry_blocks)
-    last_markets_height_ = std::max(last_markets_height_, snapshot.height);
-  return true;
+std::optional<protocol::Height> Reader::find_update_height(const Read& read) const {
+  if (!read.account) return protocol::Height(0);
+  const Account& account = context_.accounts[*context_.find_account_index(*read.account)];
+  if (account.is_authorized != true || account.stream->has_gap()) return std::nullopt;
+  if (context_.subscribed_height < context_.head.get_height()) return std::nullopt;
+  return std::max(account.update_height, context_.resumed_height);
 }
 
 // A halt can leave too little stake at the highest height. An earlier state then serves, if it has the latest update.
 protocol::Height Reader::get_min_height(const Read& read) const {
-  const Instant now = context_.get_now();
-  if (read.voters.empty() || now - read.start_time < fallback_delay ||
-      !context_.head.is_stalled(now, context_.options.timeouts.stall)) {
-    return read.min_height;
-  }
-  if (!read.account) return std::min(read.min_height, last_read_height_);
-  const Account& account = context_.accounts[*context_.find_account_index(*read.account)];
-  if (account.is_authorized != true || account.stream->has_gap()) return read.min_height;
-  return std::min(read.min_height, std::max({account.update_height, last_read_height_, context_.resumed_height}));
+  const auto update_height = has_waited_in_stall(read, lower_height_delay) ? find_update_height(read) : std::nullopt;
+  if (!update_height) return read.min_height;
+  return std::min(read.min_height,
+                  std::max({*update_height, last_read_height_, compute_min_price_height(read.min_height)}));
+}
+
+// Without any vote, or with one above its head, the client itself may be cut off from a live chain.
+std::optional<protocol::Snapshot> Reader::find_earlier_snapshot(const Read& read) const {
+  if (read.votes.empty() || read.fetch || !has_waited_in_stall(read, earlier_snapshot_delay)) return std::nullopt;
+  const std::optional<protocol::Height> update_height = find_update_height(read);
+  if (!update_height || read.max_reply_height > context_.head.get_height()) return std::nullopt;
+  return confirmed_snapshots_.find_snapshot(read.account, read.detail, *update_height,
+                                            compute_min_price_height(read.min_height));
 }
 
 void Reader::poll(Duration reply_timeout) {
@@ -108,24 +111,34 @@ void Reader::poll(Duration reply_timeout) {
     fail(reads_.begin()->first, make_timeout_error(reads_.begin()->second));
   }
   const Link* primary = connector_.get_primary();
-  if (primary == nullptr) return;
-  round_trip_ = primary->get_round_trip();
+  // In a stall the client tries one validator after another, and can be without a primary for long.
+  if (primary == nullptr && !context_.head.is_stalled(now, context_.options.timeouts.stall)) return;
+  if (primary != nullptr) round_trip_ = primary->get_round_trip();
+  // On a slow link, one copy delays all the others.
+  const bool is_link_busy = is_receiving_copy();
   size_t count = 0;
   for (auto entry = reads_.begin(); entry != reads_.end() && count < max_outstanding_count; ++count) {
     auto& [request_id, read] = *entry++;
+    if (read.fetch && !is_link_busy && !read.fetch->poll(now, slow_holders_)) read.fetch.reset();
     if (read.account && !context_.find_account_index(*read.account)) {
       fail(request_id, {fmt::format("account {} was not added to this client", to_hex(*read.account))});
-      continue;
+    } else if (std::optional<protocol::Snapshot> snapshot = find_earlier_snapshot(read)) {
+      finish_read(request_id, std::move(*snapshot));
+    } else if (!read.fetch) {
+      poll_rounds(request_id, read, reply_timeout);
     }
-    std::erase_if(read.requests, [](const auto& request) { return request.second.link.expired(); });
-    if (has_round_ended(read)) start_round(read, reply_timeout);
-    for (auto& [validator, request] : read.requests) {
-      if (now >= request.send_time) {
-        request.send_time = Instant::max();
-        send_request(*request.link.lock(), request_id, read);
-      }
-      next_poll_time_ = std::min(next_poll_time_, request.send_time);
+  }
+}
+
+void Reader::poll_rounds(uint64_t request_id, Read& read, Duration reply_timeout) {
+  std::erase_if(read.requests, [](const auto& request) { return request.second.link.expired(); });
+  if (has_round_ended(read)) start_round(read, reply_timeout);
+  for (auto& [validator, request] : read.requests) {
+    if (context_.get_now() >= request.send_time) {
+      request.send_time = Instant::max();
+      send_request(*request.link.lock(), request_id, read);
     }
+    next_poll_time_ = std::min(next_poll_time_, request.send_time);
   }
 }
 
@@ -139,11 +152,6 @@ bool Reader::has_round_ended(const Read& read) const {
 // The first round asks as little stake as can confirm, and later ones 2, 6, 14, ... more validators. Returns no request
 // while too few links are ready, because replies agree only if they are asked for together.
 std::map<ValidatorIndex, Reader::Request> Reader::choose_requests(const Read& read, Duration reply_timeout) {
-  if (!read.account && read.voters.empty() && context_.get_now() - read.start_time < fallback_delay) {
-    Link& primary = *connector_.get_primary();
-    if (read.requests.contains(*primary.get_validator())) return {};
-    return {{*primary.get_validator(), Request{primary.weak_from_this(), {}, read.round_number + 1}}};
-  }
   std::vector<protocol::ValidatorInfo> targets = links_.get_targets();
   std::ranges::stable_partition(targets, [&](const auto& target) { return last_confirmers_.contains(target.index); });
   const bool awaits_handshakes =
@@ -161,7 +169,8 @@ std::map<ValidatorIndex, Reader::Request> Reader::choose_requests(const Read& re
     ready.insert(target.index);
     requests[target.index] = {link->weak_from_this(), offsets_.get_offset(target.index), read.round_number + 1};
   }
-  if (!has_honest_validator(ready) && !accepts_primary_alone(read)) requests.clear();
+  const bool needs_any_vote = read.votes.empty() && has_waited_in_stall(read, lower_height_delay);
+  if (!has_honest_validator(ready) && !needs_any_vote) requests.clear();
   return requests;
 }
 
@@ -180,13 +189,16 @@ void Reader::start_round(Read& read, Duration reply_timeout) {
 }
 
 void Reader::send_request(Link& link, uint64_t request_id, const Read& read) const {
-  if (!read.account) return link.send(protocol::MarketsRequest{request_id});
+  const auto send = [&](const auto& request) {
+    link.has_stated_versions() ? link.send(protocol::DigestRequest{request}) : link.send(request);
+  };
+  if (!read.account) return send(protocol::MarketsRequest{request_id});
   const AccountIndex account = *context_.find_account_index(*read.account);
   link.log_in({&account, 1});
   if (read.detail == protocol::AccountDetail::summary) {
-    link.send(protocol::AccountSummaryRequest{request_id, *read.account});
+    send(protocol::AccountSummaryRequest{request_id, *read.account});
   } else {
-    link.send(protocol::AccountRequest{request_id, *read.account});
+    send(protocol::AccountRequest{request_id, *read.account});
   }
 }
 
@@ -198,7 +210,7 @@ Error Reader::make_timeout_error(const Read& read) const {
                     read_timeout / 1s)};
   }
   return {fmt::format("{} the read within {} s at height {} or above; the last verified height is {}, with age {} ms",
-                      read.voters.empty() && connector_.get_primary() == nullptr
+                      read.votes.empty() && connector_.get_primary() == nullptr
                           ? "no validator answered"
                           : "validators with more than a third of stake did not confirm",
                       (read.deadline - read.start_time) / 1s, read.min_height, context_.head.get_height(),
@@ -208,6 +220,15 @@ Error Reader::make_timeout_error(const Read& read) const {
 void Reader::fail(uint64_t request_id, const Error& error) {
   const auto node = reads_.extract(request_id);
   std::visit([&](const auto& on_read) { on_read(tl::unexpected(error)); }, node.mapped().on_read);
+}
+
+void Reader::finish_read(uint64_t request_id, protocol::Snapshot snapshot) {
+  const auto node = reads_.extract(request_id);
+  const Read& read = node.mapped();
+  last_read_height_ = std::max(last_read_height_, protocol::get_snapshot_height(snapshot));
+  confirmed_snapshots_.add_snapshot(read.account, read.detail, snapshot);
+  std::visit([&]<class Snapshot>(Snapshot& answer) { std::get<Handler<Snapshot>>(read.on_read)(std::move(answer)); },
+             snapshot);
 }
 
 std::optional<Error> Reader::find_final_error(const Link& link, const Read& read, protocol::ReadFailure failure) const {
@@ -220,44 +241,68 @@ std::optional<Error> Reader::find_final_error(const Link& link, const Read& read
   return std::nullopt;
 }
 
+bool Reader::accept_height(Link& link, Read& read, protocol::Height height) {
+  const auto request = read.requests.extract(*link.get_validator());
+  if (!request) return false;
+  read.max_reply_height = std::max(read.max_reply_height, height);
+  if (has_waited_in_stall(read, relay_delay)) relay_.exchange_certificates(link, height, context_.get_now());
+  if (height < get_min_height(read)) return false;
+  if (request.mapped().round_number == read.round_number)
+    read.samples.push_back({request.key(), request.mapped().offset, height});
+  return true;
+}
+
+bool Reader::add_vote(Read& read, const protocol::Hash& digest, ValidatorIndex validator) {
+  Validators& confirmers = read.votes[digest].validators;
+  confirmers.insert(validator);
+  if (!has_honest_validator(confirmers)) return false;
+  last_confirmers_ = confirmers;
+  return true;
+}
+
+void Reader::add_failure(Link& link, uint64_t request_id, protocol::ReadFailure failure) {
+  Read& read = reads_.at(request_id);
+  if (read.fetch) read.fetch->on_failure(link);
+  if (read.requests.erase(*link.get_validator()) == 0) return;
+  if (failure == protocol::ReadFailure::over_quota) quota_refusal_time_ = context_.get_now();
+  if (!link.is_current(read.min_height)) link.request_certified_status();
+  if (has_waited_in_stall(read, relay_delay)) relay_.exchange_certificates(link, link.get_height(), context_.get_now());
+  const std::optional<Error> error = find_final_error(link, read, failure);
+  if (error && add_vote(read, crypto::hash_encoded("tuvalo/read-failure", failure), *link.get_validator()))
+    fail(request_id, *error);
+}
+
 template <class Snapshot>
 void Reader::add_reply(Link& link, uint64_t request_id, std::variant<Snapshot, protocol::ReadFailure>& result) {
-  const auto found = reads_.find(request_id);
-  if (found == reads_.end() || !link.get_validator()) return;
-  Read& read = found->second;
-  const ValidatorIndex validator = *link.get_validator();
-  const auto request = read.requests.extract(validator);
-  if (!request || !std::holds_alternative<Handler<Snapshot>>(read.on_read)) return;
+  if (!reads_.contains(request_id) || !link.get_validator()) return;
+  if (const auto* failure = std::get_if<protocol::ReadFailure>(&result)) return add_failure(link, request_id, *failure);
+  Read& read = reads_.at(request_id);
+  if (!std::holds_alternative<Handler<Snapshot>>(read.on_read)) return;
+  auto& snapshot = std::get<Snapshot>(result);
+  const protocol::Hash digest = protocol::compute_snapshot_digest(encode(snapshot));
+  if (accept_height(link, read, snapshot.height)) add_vote(read, digest, *link.get_validator());
+  const auto votes = read.votes.find(digest);
+  if (votes != read.votes.end() && has_honest_validator(votes->second.validators))
+    return finish_read(request_id, std::move(snapshot));
+  if (read.fetch) read.fetch->on_failure(link);
+  read.copies[*link.get_validator()] = {digest, std::move(snapshot)};
+}
 
-  std::optional<Error> error;
-  if (const auto* failure = std::get_if<protocol::ReadFailure>(&result)) {
-    if (*failure == protocol::ReadFailure::over_quota) quota_refusal_time_ = context_.get_now();
-    if (!link.is_current(read.min_height)) link.request_certified_status();
-    error = find_final_error(link, read, *failure);
-    if (!error) return;
-  } else {
-    const protocol::Height height = std::get<Snapshot>(result).height;
-    if (height < get_min_height(read)) return;
-    if (request.mapped().round_number == read.round_number)
-      read.samples.push_back({validator, request.mapped().offset, height});
+void Reader::on_reply(Link& link, const protocol::DigestReply& reply) {
+  if (!reads_.contains(reply.request_id) || !link.get_validator()) return;
+  Read& read = reads_.at(reply.request_id);
+  if (!accept_height(link, read, reply.height)) return;
+  auto& holders = read.votes[reply.digest].holders;
+  std::erase_if(holders, [&](const auto& holder) { return holder.lock().get() == &link; });
+  holders.push_back(link.weak_from_this());
+  if (!add_vote(read, reply.digest, *link.get_validator())) return;
+  for (auto& [validator, copy] : read.copies) {
+    if (copy.first == reply.digest) return finish_read(reply.request_id, std::move(copy.second));
   }
-  if (read.voters.empty()) read.first_vote_time = context_.get_now();
-  read.voters.insert(validator);
-  Validators& confirmers = read.votes[crypto::hash_encoded("tuvalo/read-answer", result)];
-  confirmers.insert(validator);
-  const bool is_confirmed = has_honest_validator(confirmers);
-  bool is_accepted = is_confirmed;
-  if constexpr (std::is_same_v<Snapshot, protocol::MarketsSnapshot>) {
-    is_accepted = accept_markets(std::get<Snapshot>(result), is_confirmed) ||
-                  (&link == connector_.get_primary() && accepts_primary_alone(read));
-  }
-  if (!is_accepted) return;
-
-  if (is_confirmed) last_confirmers_ = confirmers;
-  if (error) return fail(request_id, *error);
-  if (is_confirmed) last_read_height_ = std::max(last_read_height_, std::get<Snapshot>(result).height);
-  const auto node = reads_.extract(found);
-  std::get<Handler<Snapshot>>(node.mapped().on_read)(std::move(std::get<Snapshot>(result)));
+  if (read.fetch) return;
+  read.fetch.emplace(protocol::SnapshotRequest{reply.request_id, read.account, reply.digest},
+                     std::exchange(holders, {}), slow_holders_);
+  read.fetch->poll(context_.get_now(), slow_holders_);
 }
 
 void Reader::on_reply(Link& link, protocol::AccountReply& reply) { add_reply(link, reply.request_id, reply.result); }

@@ -1,18 +1,21 @@
 // A client's reads of an account or of the markets. No proof covers a reply, so a read asks several validators, in
 // rounds, until more than a third of stake has given the same answer at the same height. That height is not below what
-// the client has already seen, read or been resumed from. Markets whose units are known need only one answer. See
-// journal/k13-unproven-reads.md.
+// the client has already seen, read or been resumed from. Validators answer with the digest of a long snapshot, of
+// which one copy is then fetched. See journal/k13-unproven-reads.md.
 #pragma once
 
+#include "client/certificate_relay.hpp"
+#include "client/confirmed_snapshots.hpp"
 #include "client/request_offsets.hpp"
+#include "client/snapshot_fetch.hpp"
 #include "client/witness_links.hpp"
 
 namespace tuvalo::client {
 
 class Reader {
  public:
-  Reader(Context& context, const Connector& connector, WitnessLinks& links)
-      : context_(context), connector_(connector), links_(links) {}
+  Reader(Context& context, const Connector& connector, WitnessLinks& links, CertificateRelay& relay)
+      : context_(context), connector_(connector), links_(links), relay_(relay) {}
 
   void read_account(const protocol::AccountId& account, protocol::AccountDetail detail,
                     std::function<void(Result<protocol::AccountSnapshot>)> on_read);
@@ -25,6 +28,7 @@ class Reader {
   Instant get_next_deadline() const { return is_busy() ? next_poll_time_ : Instant::max(); }
   void on_reply(Link& link, protocol::AccountReply& reply);
   void on_reply(Link& link, protocol::MarketsReply& reply);
+  void on_reply(Link& link, const protocol::DigestReply& reply);
 
  private:
   template <class Snapshot>
@@ -38,17 +42,23 @@ class Reader {
     Instant send_time;  // Instant::max() once it has left.
   };
 
+  struct Votes {
+    Validators validators;
+    std::vector<std::weak_ptr<Link>> holders;  // They have sent the digest, and have not been asked for the snapshot.
+  };
+
   struct Read {
     std::optional<protocol::AccountId> account;
     std::variant<Handler<protocol::AccountSnapshot>, Handler<protocol::MarketsSnapshot>> on_read;
     protocol::AccountDetail detail = protocol::AccountDetail::summary;
     protocol::Height min_height;
+    protocol::Height max_reply_height;
     Instant start_time;
-    std::optional<Instant> first_vote_time;
     Instant deadline;
     std::map<protocol::ValidatorIndex, Request> requests;  // The unanswered ones, of any round.
-    std::map<protocol::Hash, Validators> votes;            // By the hash of the answer.
-    Validators voters;
+    std::map<protocol::Hash, Votes> votes;                 // By the digest of the answer.
+    std::map<protocol::ValidatorIndex, std::pair<protocol::Hash, protocol::Snapshot>> copies;  // The latest of each.
+    std::optional<SnapshotFetch> fetch;  // No round starts while it is set.
 
     // The current round. The first has number 1.
     size_t round_number = 0;
@@ -59,31 +69,42 @@ class Reader {
 
   void add(Read read);
   bool has_honest_validator(const Validators& validators) const;
-  bool accepts_primary_alone(const Read& read) const;
+  bool has_waited_in_stall(const Read& read, Duration delay) const;
+  // The height of the latest update that the answer must include. Empty while that is in doubt.
+  std::optional<protocol::Height> find_update_height(const Read& read) const;
   protocol::Height get_min_height(const Read& read) const;
-  bool accept_markets(const protocol::MarketsSnapshot& snapshot, bool is_confirmed);
+  std::optional<protocol::Snapshot> find_earlier_snapshot(const Read& read) const;
+  bool is_receiving_copy() const;
+  void poll_rounds(uint64_t request_id, Read& read, Duration reply_timeout);
   bool has_round_ended(const Read& read) const;
   std::map<protocol::ValidatorIndex, Request> choose_requests(const Read& read, Duration reply_timeout);
   void start_round(Read& read, Duration reply_timeout);
   void send_request(Link& link, uint64_t request_id, const Read& read) const;
   Error make_timeout_error(const Read& read) const;
   void fail(uint64_t request_id, const Error& error);
+  void finish_read(uint64_t request_id, protocol::Snapshot snapshot);
   // Nothing if the read must be repeated.
   std::optional<Error> find_final_error(const Link& link, const Read& read, protocol::ReadFailure failure) const;
+  // Ends the request that a reply of `height` answers. Returns whether that reply counts as a vote.
+  bool accept_height(Link& link, Read& read, protocol::Height height);
+  // Returns whether `digest` is confirmed.
+  bool add_vote(Read& read, const protocol::Hash& digest, protocol::ValidatorIndex validator);
+  void add_failure(Link& link, uint64_t request_id, protocol::ReadFailure failure);
   template <class Snapshot>
   void add_reply(Link& link, uint64_t request_id, std::variant<Snapshot, protocol::ReadFailure>& result);
 
   Context& context_;
   const Connector& connector_;
   WitnessLinks& links_;
+  CertificateRelay& relay_;
   RequestOffsets offsets_;
+  Validators slow_holders_;  // They have failed to send a copy in time.
+  ConfirmedSnapshots confirmed_snapshots_;
   Validators last_confirmers_;  // They are asked first, so a faulty or silent validator delays only one read.
   std::map<uint64_t, Read> reads_;
   uint64_t last_request_id_ = 0;
   protocol::Height last_read_height_;
-  protocol::Height last_markets_height_;
-  std::optional<Bytes> confirmed_units_;  // At first those of the genesis.
-  Duration round_trip_{};                 // To the latest primary.
+  Duration round_trip_{};  // To the latest primary.
   Instant next_poll_time_;
   Instant quota_refusal_time_ = Instant::min();
 };

@@ -48,7 +48,7 @@ Session::Session(ClientOptions options, Environment environment)
       monitor_(context_.options.timeouts),
       connector_(context_, *this),
       recovery_(context_, witness_links_, *this),
-      reader_(context_, connector_, witness_links_) {}
+      reader_(context_, connector_, witness_links_, relay_) {}
 
 void Session::start() {
   context_.owner = weak_from_this();
@@ -105,6 +105,10 @@ void Session::poll() {
   if (Link* primary = connector_.get_primary()) {
     primary->set_schedule_subscription(leader_links_.is_enabled());
     send_remaining_logins(*primary);
+    if (primary->has_all_logins()) {
+      context_.subscribed_height =
+          std::max(context_.subscribed_height, std::min(primary->get_height(), context_.head.get_height()));
+    }
   }
   leader_links_.poll(connector_.get_primary(), orders_.get_unresolved_count() > 0, monitor_.get_connect_timeout());
   witness_links_.poll();
@@ -177,6 +181,7 @@ void Session::adopt_primary(Link& link) {
   }
   monitor_.on_connected(link.get_round_trip(), context_.get_now());
   block_interval_ = std::chrono::milliseconds(context_.get_verifier().get_genesis()->block_interval_ms);
+  min_round_trip_ = link.get_round_trip();
   orders_.record_move();
   ++primary_count_;
   is_primary_new_ = true;

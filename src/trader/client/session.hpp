@@ -101,6 +101,7 @@ class Session final : public Client,
   Result<> handle(Link& link, const protocol::Refusals& refusals);
   Result<> handle(Link& link, const protocol::ProvenUpdates& updates);
   Result<> handle(Link& link, const protocol::UpdatesReply& reply);
+  Result<> handle(Link& link, const protocol::Certificates& reply);
   bool is_known_epoch(protocol::Epoch epoch) const { return context_.get_verifier().find_committee(epoch) != nullptr; }
   void advance_head(const protocol::Hashed<protocol::ResultHeader>& header, Instant time);
   void deliver(AccountIndex account, const protocol::ResultHeader& header, const protocol::AccountUpdate& update);
@@ -119,6 +120,7 @@ class Session final : public Client,
   WitnessLinks witness_links_{context_, connector_, leader_links_, *this};
   Recovery recovery_;
   RefusalSearch refusal_search_{context_, witness_links_};
+  CertificateRelay relay_;
   Reader reader_;
   Synchronizer synchronizer_{context_};
   OrderQueue orders_;
@@ -147,6 +149,7 @@ class Session final : public Client,
   OrderNumber first_unsigned_ = 0;
   Instant next_signing_time_;
   Duration block_interval_{};
+  Duration min_round_trip_{};  // To the latest primary.
   std::optional<crypto::EnvelopeSealer> sealer_;
   protocol::Height sealer_start_height_;
 

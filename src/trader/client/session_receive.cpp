@@ -29,6 +29,7 @@ Result<> Session::on_message(Link& link, protocol::ValidatorMessage& message) {
   return std::visit(Overloaded{[&](protocol::DropReply& reply) { return recovery_.on_drop_reply(link, reply); },
                                [&](protocol::AccountReply& reply) { return read(reply); },
                                [&](protocol::MarketsReply& reply) { return read(reply); },
+                               [&](protocol::DigestReply& reply) { return read(reply); },
                                [&](auto& other) -> Result<> {
                                  // The link handles the rest.
                                  if constexpr (requires { this->handle(link, other); }) return handle(link, other);
@@ -48,6 +49,7 @@ Result<> Session::handle(Link& link, const protocol::Status& status) {
       }
       advance_head(status.certificate->header, context_.get_now());
     }
+    relay_.add_certificate(*status.certificate);
     synchronizer_.add_status(link, status);
     recovery_.on_certified_height(status.certificate->header.height);
   }
@@ -56,6 +58,8 @@ Result<> Session::handle(Link& link, const protocol::Status& status) {
   leader_links_.on_status(link, status);
   if (&link != connector_.get_primary()) return {};
 
+  if (const std::optional<Instant>& request_time = link.get_status_request_time())
+    min_round_trip_ = std::min<Duration>(min_round_trip_, context_.get_now() - *request_time);
   // A pushed status has no certificate, so its higher height must not make the verified head look stale.
   if (status.height <= context_.head.get_height()) status_time_ = context_.get_now();
   context_.head.on_status(status.height, get_age(status), status_time_);
@@ -199,6 +203,7 @@ Result<> Session::handle(Link& link, const protocol::ProvenUpdates& updates) {
   const protocol::Hashed<protocol::ResultHeader>& header = updates.certificate.header;
   if (!is_known_epoch(header.epoch)) return {};
   TUVALO_TRY(context_.get_verifier().verify_updates(updates));
+  relay_.add_certificate(updates.certificate);
   advance_head(header, context_.get_now());
   if (&link == connector_.get_primary()) {
     share_head(link, header);
@@ -227,6 +232,17 @@ Result<> Session::handle(Link& link, const protocol::UpdatesReply& reply) {
   for (const protocol::ProvenUpdates& block : reply.blocks) TUVALO_TRY(handle(link, block));
   recovery_.on_updates_reply(link, *account, reply, stream.get_delivered_height() > old_height);
   refusal_search_.on_updates_reply(link, *account, reply);
+  return {};
+}
+
+Result<> Session::handle(Link& /*link*/, const protocol::Certificates& reply) {
+  if (reply.certificates.size() > protocol::max_message_certificate_count)
+    return make_error("it sent {} certificates in one message", reply.certificates.size());
+  for (const protocol::ResultCertificate& certificate : reply.certificates) {
+    if (!is_known_epoch(certificate.header.epoch)) continue;
+    TUVALO_TRY(context_.get_verifier().verify_certificate(certificate));
+    relay_.add_certificate(certificate);
+  }
   return {};
 }
 

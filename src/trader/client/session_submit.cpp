@@ -80,7 +80,7 @@ Result<AccountId> Session::add_account(AccountOptions options) {
 
 std::optional<protocol::Expiry> Session::get_expiry(uint64_t expiry_blocks) const {
   if (state_ == ClientState::connecting) return std::nullopt;
-  return context_.head.estimate_expiry(expiry_blocks, block_interval_, context_.get_now());
+  return context_.head.estimate_expiry(expiry_blocks, block_interval_, context_.get_now(), min_round_trip_);
 }
 
 std::optional<protocol::StreamPosition> Session::take_stream_position(const AccountId& account,

@@ -97,5 +97,16 @@ TEST_F(SlowLinkTest, ATransferIsAbandonedAfterATimeoutThatGrowsUntilMissedUpdate
   EXPECT_TRUE(chain.loop.run_until([&] { return !trader.update_heights.empty(); }, 30s));
 }
 
+TEST(DistantClient, AnOrderWithTheDefaultExpiryExecutesAcrossARoundTripOf800Ms) {
+  ScriptedChain chain;
+  chain.loop.one_way_delay = 400ms;
+  TestClient trader{chain};
+  const protocol::AccountId account = trader.client->add_account({make_test_key(0)}).value();
+  chain.loop.run_for(60s);
+  trader.submit(account);
+  ASSERT_TRUE(trader.wait_until_resolved());
+  EXPECT_EQ(trader.saved, trader.submitted);
+}
+
 }  // namespace
 }  // namespace tuvalo::client

@@ -55,10 +55,8 @@ class Updater {
       return make_error("it is at height {}, behind the saved statement at {}", tip.height, statement_.height);
     }
     if (summary_.first_epoch > start_epoch && summary_.first_height > statement_.height + 1) {
-      return make_error(
-          "it holds no epoch before {0}: use an observer with the whole chain, or start at epoch {0}; an unproven "
-          "state file of a later height needs --trust-observer",
-          summary_.first_epoch);
+      return make_error("it holds no epoch before {0}: use an observer with the whole chain, or start at epoch {0}",
+                        summary_.first_epoch);
     }
     TUVALO_TRY(chain_.verify_certificate(summary_.tip));
     statement_.is_proven_complete = false;
@@ -74,10 +72,11 @@ class Updater {
       TUVALO_TRY(commit_entries());
       if (options_.on_progress) options_.on_progress();
     }
+    bool has_newest_entries = options_.proves_completeness;
     if (options_.proves_completeness) {
       TUVALO_TRY(prove_completeness(start_epoch));
     } else if (!options_.trusts_observer) {
-      TUVALO_TRY(prove_newest_entries(start_epoch));
+      has_newest_entries = TUVALO_TRY(prove_newest_entries(start_epoch));
     }
     if (statement_.markets.get_height() == Height(0)) statement_.markets = api::MarketDirectory(*statement_.genesis);
     TUVALO_TRY(update_markets(statement_.markets, observer_, summary_.tip.header));
@@ -85,7 +84,7 @@ class Updater {
     statement_.height = tip.height;
     statement_.time_ms = tip.time_ms;
     statement_.is_proven_complete = options_.proves_completeness;
-    statement_.has_newest_entries = options_.proves_completeness || !options_.trusts_observer;
+    statement_.has_newest_entries = has_newest_entries;
     return {};
   }
 
@@ -225,18 +224,35 @@ class Updater {
     return make_error("it omitted a note before height {}: the position does not add up", entry.height);
   }
 
+  // An epoch starts a few blocks after its announcement, and a checkpoint can lie between the two.
+  Result<bool> holds_epoch_start(Epoch epoch) {
+    if (summary_.first_epoch > epoch) return false;
+    const std::optional<std::string> body = TUVALO_TRY(observer_.fetch_body(
+        fmt::format("/v1/raw/public-result?height={}&tip={}", summary_.first_height, summary_.tip.header.height),
+        true));
+    if (!body) return false;
+    const auto [proof, public_result] = TUVALO_TRY(decode<api::ProvenPublicResult>(to_bytes(*body)));
+    TUVALO_TRY(api::check_proven_height(proof, summary_.tip.header));
+    const protocol::ResultHeader& header = proof.header;
+    if (header.height != summary_.first_height || protocol::compute_hash(public_result) != header.public_hash)
+      return make_error("the public result of height {} does not match its header", summary_.first_height);
+    return header.epoch < epoch || (header.epoch == epoch && public_result.is_epoch_start);
+  }
+
   Result<> prove_completeness(Epoch epoch) {
     const protocol::ResultHeader& tip = summary_.tip.header;
     for (Height height = statement_.height + 1; epoch <= tip.epoch && height <= tip.height; ++epoch) {
       if (const Entry* last = find_last_entry(epoch)) height = std::max(height, last->height);
       if (statement_.first_epoch > Epoch(1)) height = std::max(height, chain_.get_announcement_height(epoch) + 1);
+      if (height < summary_.first_height && TUVALO_TRY(holds_epoch_start(epoch))) height = summary_.first_height;
       height = TUVALO_TRY(prove_absence(epoch, height));
     }
     return {};
   }
 
   // The proof starts with the last entry's epoch, because a start at its height would show the observer its output.
-  Result<> prove_newest_entries(Epoch epoch) {
+  // Returns false if the observer lacks the blocks for that, and the proof covers only those after the saved statement.
+  Result<bool> prove_newest_entries(Epoch epoch) {
     if (!statement_.entries.empty()) epoch = std::max(epoch, statement_.entries.back().epoch);
     const Height proven_height = statement_.has_newest_entries ? statement_.height : Height(0);
     Height height = std::max(proven_height, chain_.get_announcement_height(epoch)) + 1;
@@ -246,8 +262,13 @@ class Updater {
       if (!proofs.empty() && proofs.front().certificate.header.height < last->height)
         height = proofs.front().certificate.header.height + 1;
     }
-    if (height < summary_.first_height) {
-      if (statement_.entries.empty() || statement_.entries.back().height < summary_.first_height) {
+    const Entry* last = statement_.entries.empty() ? nullptr : &statement_.entries.back();
+    const bool is_saved_part_unproven = !statement_.has_newest_entries && statement_.height > Height(0);
+    bool is_proof_whole = !is_saved_part_unproven || (last != nullptr && last->epoch == epoch);
+    if (is_proof_whole && height < summary_.first_height) {
+      is_proof_whole =
+          (last != nullptr && last->height >= summary_.first_height) || TUVALO_TRY(holds_epoch_start(epoch));
+      if (!is_proof_whole && (!is_saved_part_unproven || summary_.first_height > statement_.height + 1)) {
         return make_error(
             "it starts at height {}, so it cannot prove that no entry is missing from height {} on: use an observer "
             "with the whole chain, or --trust-observer",
@@ -255,9 +276,10 @@ class Updater {
       }
       height = summary_.first_height;
     }
+    if (!is_proof_whole) height = statement_.height + 1;
     const protocol::ResultHeader& tip = summary_.tip.header;
     for (; epoch <= tip.epoch && height <= tip.height; ++epoch) height = TUVALO_TRY(prove_absence(epoch, height));
-    return {};
+    return is_proof_whole;
   }
 
   // Looks up one of the bucket's outputs, because the reply proves its header against the tip.
@@ -332,7 +354,11 @@ Result<> update_from_observer(Statement& statement, const crypto::ViewerKey& key
   protocol::Genesis genesis =
       TUVALO_TRY(fetch_genesis(observer, statement.genesis ? statement.genesis->compute_chain_id() : options.chain_id));
   const protocol::ChainId chain_id = genesis.compute_chain_id();
-  if (!statement.genesis || needs_restart(statement, options)) {
+  bool is_restarted = !statement.genesis || needs_restart(statement, options);
+  if (is_restarted && statement.height > Height(0) && !options.proves_completeness)
+    is_restarted =
+        TUVALO_TRY(observer.get_index_summary(statement.epoch_info.epoch)).first_epoch <= statement.first_epoch;
+  if (is_restarted) {
     const protocol::EpochInfo first_info = TUVALO_TRY(protocol::create_genesis_committee(genesis))->get_info();
     statement = {std::move(genesis), std::max(statement.first_epoch, Epoch(1)), first_info};
   }

@@ -322,9 +322,42 @@ TEST_F(StatementTest, AnObserverFromACheckpointProvesTheNewestEntriesOnlyIfItHol
     require_value(update(statement, {}, {.trusts_observer = true}));
     const bool holds_last_entry = statement.entries.back().height.value >= start_height;
     ASSERT_EQ(holds_last_entry, start_height == 27);
-    const Result<> updated = update_statement(statement, account.keys.viewer_key, client);
-    EXPECT_THAT(updated ? "proven" : updated.error().message, HasSubstr(holds_last_entry ? "proven" : "cannot prove"));
+    require_value(update_statement(statement, account.keys.viewer_key, client));
+    EXPECT_TRUE(std::ranges::equal(get_notes(statement), account.notes));
     EXPECT_EQ(statement.has_newest_entries, holds_last_entry);
+  }
+}
+
+TEST_F(StatementTest, AnObserverThatStartsWithAnEpochProvesThatAnAccountHasNoEntryInIt) {
+  api::ApiClient full = connect_directly(*observer.api);
+  const auto results = require_value(full.get_results(protocol::Height(1), 100));
+  const auto first = std::ranges::find(results, Epoch(3), [](const auto& result) { return result.block->epoch; });
+  ASSERT_NE(first, results.end());
+  crypto::ViewerKey idle_key = account.keys.viewer_key;
+  idle_key.spend_key = crypto::SigningKey::from_seed({1}).get_public_key();
+  for (const uint64_t skipped_count : {0, 1}) {
+    observer::TestObserver partial(chain.genesis, {connect_directly(*observer.api)},
+                                   {.start_height = first->block->height + skipped_count});
+    partial.poll_upstream();
+    api::ApiClient direct = connect_directly(*partial.api);
+    // It claims to hold epoch 3 whole.
+    api::ApiClient client("test", [&](std::string_view /*method*/, std::string_view target, std::string_view body) {
+      net::HttpResponse response;
+      response.body = require_value(direct.fetch_body(std::string(target), true, to_bytes(body))).value_or("");
+      if (target.starts_with("/v1/raw/index")) {
+        auto summary = require_value(decode<api::IndexSummary>(to_bytes(response.body)));
+        summary.first_epoch = Epoch(3);
+        response.body = to_text(encode(summary));
+      }
+      return Result<net::HttpResponse>(response);
+    });
+    for (const bool proves_completeness : {false, true}) {
+      Statement statement{.first_epoch = Epoch(3)};
+      const Result<> updated =
+          update_statement(statement, idle_key, client, {.proves_completeness = proves_completeness});
+      EXPECT_EQ(statement.has_newest_entries, skipped_count == 0) << (updated ? "" : updated.error().message);
+      EXPECT_TRUE(statement.entries.empty());
+    }
   }
 }
 

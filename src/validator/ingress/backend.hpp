@@ -41,6 +41,8 @@ class Backend {
   // Batches must enter the lane in the order submitted.
   virtual void submit_batch(BatchToken token, protocol::BatchBody body, const protocol::BodyDigest& digest) = 0;
   virtual void track_promises(promises::PromisedOrders promised) = 0;
+  // From a trader. It is valid, and above the last Ingress::on_result().
+  virtual void add_certificate(const protocol::ResultCertificate& certificate) = 0;
 
   // Gives nothing if the validator has no state.
   virtual void read_trade_key_expiries(std::vector<TradeKeyQuery> queries,

@@ -49,6 +49,12 @@ class ScriptedChain : public protocol::TestChain {
         if (returns_credits) ingress->return_credits(std::array{promises::CreditReturn{order.payer, 1}});
       }
     }
+    void add_certificate(const protocol::ResultCertificate& certificate) override {
+      chain.loop.post([this, certificate] {
+        if (stuck_height != certificate.header.height - 1) return;
+        ingress->on_result(chain.results_.at(stuck_height->value++).first, certificate.signatures);
+      });
+    }
     void read_trade_key_expiries(std::vector<TradeKeyQuery> queries,
                                  ReadHandler<std::optional<TradeKeyExpiries>> on_read) override {
       std::vector<std::optional<uint64_t>> expiries;
@@ -87,10 +93,12 @@ class ScriptedChain : public protocol::TestChain {
                       ReadHandler<ReadResult<protocol::AccountSnapshot>> on_read) override {
       chain.last_account_detail = detail;
       if (chain.account_read_failure) return on_read(tl::unexpected(*chain.account_read_failure));
-      reply(std::bind_front(on_read, protocol::AccountSnapshot{chain.get_height(), {.balance = protocol::Money(7)}}));
+      protocol::AccountSnapshot snapshot{stuck_height.value_or(chain.get_height()), {.balance = protocol::Money(7)}};
+      snapshot.view.open_orders.resize(chain.open_order_count);
+      reply(std::bind_front(on_read, snapshot));
     }
     void read_markets(ReadHandler<ReadResult<protocol::MarketsSnapshot>> on_read) override {
-      on_read(protocol::MarketsSnapshot{chain.get_height(), {{.parameters = {.name = "BTCUSDC"}}}});
+      on_read(protocol::MarketsSnapshot{stuck_height.value_or(chain.get_height()), chain.markets});
     }
 
     void reply(const std::function<void()>& send_reply) {
@@ -111,8 +119,9 @@ class ScriptedChain : public protocol::TestChain {
     std::shared_ptr<Ingress> ingress;  // Reset it to kill the validator.
     std::array<int64_t, flow::priority_count> free_counts{100'000, 100'000, 100'000, 100'000};
     std::optional<flow::Stage> bottleneck;
-    bool is_cut_off = false;          // From the other validators.
-    bool is_denying_updates = false;  // Claims that no account has any.
+    bool is_cut_off = false;                       // From the other validators.
+    bool is_denying_updates = false;               // Claims that no account has any.
+    std::optional<protocol::Height> stuck_height;  // If set, only traders bring it later certificates.
     bool has_history = true;
     bool is_busy = false;                                            // Too busy to read updates.
     std::optional<std::vector<std::function<void()>>> held_replies;  // If set, collects those to key and account reads.
@@ -142,6 +151,8 @@ class ScriptedChain : public protocol::TestChain {
   bool are_accounts_registered = true;  // If not, nothing links to the next updates.
   std::optional<protocol::AccountDetail> last_account_detail;
   std::optional<protocol::ReadFailure> account_read_failure;
+  size_t open_order_count = 0;
+  std::vector<protocol::MarketView> markets{{.parameters = {.name = "BTCUSDC"}}};
   bool is_losing_batches = false;  // After pre-confirming them.
   std::map<std::pair<protocol::AccountId, protocol::PublicKey>, uint64_t> trade_keys;
   // These three act on the next block.
@@ -207,7 +218,7 @@ class ScriptedChain : public protocol::TestChain {
     result->header = certificate.header;
     results_.emplace_back(result, certificate.signatures);
     for (Validator& validator : validators) {
-      if (!validator.ingress || validator.is_cut_off) continue;
+      if (!validator.ingress || validator.is_cut_off || validator.stuck_height) continue;
       validator.result_time = loop.get_now();
       validator.ingress->on_result(result, certificate.signatures);
       validator.ingress->set_keys(key_ring_);

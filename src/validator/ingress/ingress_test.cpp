@@ -47,7 +47,7 @@ TEST_F(IngressTest, SendsOneMessagePerBatchAndPerBlockAndOnlyToTheOwner) {
   ASSERT_THAT(updates, SizeIs(1));
   EXPECT_THAT(updates[0].updates.at(0).outcomes, SizeIs(250));
   EXPECT_THAT(trader.collect<Preconfirmation>(), SizeIs(1));
-  EXPECT_THAT(other.received, SizeIs(2)) << "a status and a login reply";
+  EXPECT_THAT(other.received, SizeIs(3)) << "its versions, a status and a login reply";
 }
 
 TEST_F(IngressTest, SplitsABurstIntoBatchesThatOneRelayForwardsQuickly) {
@@ -147,6 +147,35 @@ TEST_F(IngressTest, SignsNoDropStatementForAHeightItHasNotReached) {
   trader.log_in();
   trader.send(DropRequest{1, chain.get_epoch(), chain.get_height() + 1, {trader.account}});
   EXPECT_THAT(trader.collect<DropReply>().at(0).statement.accounts, IsEmpty());
+}
+
+TEST_F(IngressTest, GivesAHeldSnapshotOnceAndOnlyWithTheAccountsLogin) {
+  chain.open_order_count = 100;
+  trader.log_in();
+  trader.send(DigestRequest{AccountRequest{1, trader.account}});
+  const DigestReply held = trader.collect<DigestReply>().at(0);
+  const auto request_copy = [&](const AccountId& account) {
+    trader.send(SnapshotRequest{2, account, held.digest});
+    trader.received.clear();
+    return trader.collect<AccountReply>().at(0).result;
+  };
+  trader.send(SnapshotRequest{2, std::nullopt, held.digest});
+  EXPECT_EQ(std::get<ReadFailure>(trader.collect<MarketsReply>().at(0).result), ReadFailure::unavailable);
+  EXPECT_EQ(std::get<ReadFailure>(request_copy(AccountId{})), ReadFailure::not_authorized);
+  EXPECT_EQ(compute_snapshot_digest(encode(std::get<AccountSnapshot>(request_copy(trader.account)))), held.digest);
+  EXPECT_EQ(std::get<ReadFailure>(request_copy(trader.account)), ReadFailure::unavailable);
+}
+
+TEST_F(IngressTest, PassesOnNoForgedCertificate) {
+  const Height height = chain.get_height();
+  chain.validators[0].stuck_height = height;
+  trader.log_in();
+  ResultCertificate certificate{Hashed(ResultHeader{.epoch = chain.get_epoch(), .height = height + 1})};
+  certificate.signatures = chain.sign_result(certificate, 1);
+  chain.make_block();
+  trader.send(Certificates{{certificate}});
+  chain.loop.run_for(100ms);
+  EXPECT_EQ(chain.validators[0].stuck_height, height);
 }
 
 TEST_F(IngressTest, SignsADropStatementWithTheKeyOfItsEpoch) {

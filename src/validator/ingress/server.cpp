@@ -180,6 +180,8 @@ Server::Handled Server::handle(Session& session, const protocol::Hello& hello) {
   session.max_version = versions.max;
   session.is_subscribed = hello.is_subscribed;
   session.known_epoch = hello.known_epoch.value_or(protocol::Epoch());
+  if (versions.max >= first_stated_version)
+    session.connection->send(encode(protocol::ValidatorMessage(protocol::VersionRange{})));
   return handle(session, protocol::StatusRequest{});
 }
 
@@ -257,6 +259,7 @@ void Server::close_idle_and_slow_sessions() {
     }
   }
   close_slow_sessions();
+  held_snapshots_.remove_old_snapshots(now);
 }
 
 void Server::close_slow_sessions() {

@@ -1,6 +1,6 @@
 // Binds the ingress's state machines to a loop. Private to this library: server.cpp holds connections and the chain's
-// state, server_orders.cpp the path of an order, server_promises.cpp pre-confirmations, and server_reads.cpp logins and
-// reads.
+// state, server_orders.cpp the path of an order, server_promises.cpp pre-confirmations, server_reads.cpp logins and
+// reads, and server_certificates.cpp the certificates that traders relay in a halt.
 #pragma once
 
 #include <atomic>
@@ -8,6 +8,7 @@
 #include <deque>
 
 #include "flow/credit_ledger.hpp"
+#include "ingress/held_snapshots.hpp"
 #include "ingress/ingress.hpp"
 #include "ingress/prepared_orders.hpp"
 #include "ingress/promise_forwarder.hpp"
@@ -24,6 +25,8 @@ inline constexpr int64_t key_exchange_work = 100;
 inline constexpr int64_t read_work = 40;
 // Each recipient of a push costs a system call, so the loop serves orders and promises after this many.
 inline constexpr size_t max_task_recipient_count = 8;
+// The SDKs of release 0.4.0 cannot decode a validator's VersionRange.
+inline constexpr protocol::ProtocolVersion first_stated_version = 3;
 
 class Server final : public Ingress, public std::enable_shared_from_this<Server> {
  public:
@@ -153,14 +156,24 @@ class Server final : public Ingress, public std::enable_shared_from_this<Server>
   void end_invalid_logins(const std::vector<execution::RevokedKey>& revoked_keys);
   Handled handle(Session& session, const protocol::UpdatesRequest& request);
   Handled handle(Session& session, const protocol::DropRequest& request);
-  Handled handle(Session& session, const protocol::AccountRequest& request);
-  Handled handle(Session& session, const protocol::AccountSummaryRequest& request);
-  Handled handle(Session& session, const protocol::MarketsRequest& request);
-  Handled read_account(Session& session, const protocol::AccountRequest& request, protocol::AccountDetail detail);
+  Handled handle(Session& session, const protocol::AccountRequest& request, bool accepts_digest = false);
+  Handled handle(Session& session, const protocol::AccountSummaryRequest& request, bool accepts_digest = false);
+  Handled handle(Session& session, const protocol::MarketsRequest& request, bool accepts_digest = false);
+  Handled handle(Session& session, const protocol::DigestRequest& request);
+  Handled handle(Session& session, const protocol::SnapshotRequest& request);
+  Handled read_account(Session& session, const protocol::AccountRequest& request, protocol::AccountDetail detail,
+                       bool accepts_digest);
+  // Unless `snapshot` is short, sends its digest and moves it to `held_snapshots_`.
+  template <class Snapshot>
+  bool try_send_digest(Session& session, uint64_t request_id, const std::optional<protocol::AccountId>& account,
+                       Snapshot& snapshot);
   std::optional<protocol::ReadFailure> check_read(Session& session, const protocol::AccountId* account);
   void send_drop_reply(Session& session, uint64_t request_id, protocol::DropStatement statement);
   template <class Callback>
   auto start_read(Session& session, Callback callback);
+
+  Handled handle(Session& session, const protocol::CertificatesRequest& request);
+  Handled handle(Session& session, const protocol::Certificates& message);
 
   Options options_;
   Environment environment_;
@@ -178,6 +191,7 @@ class Server final : public Ingress, public std::enable_shared_from_this<Server>
   ChainStatus status_;
   Instant status_time_;
   std::optional<protocol::ResultCertificate> certificate_;
+  std::deque<protocol::ResultCertificate> earlier_certificates_;
   // The result that `certificate_` certifies, and the sessions that may still await their updates of it.
   execution::BlockResultPtr pushed_result_;
   std::deque<SessionId> recipients_;
@@ -205,6 +219,7 @@ class Server final : public Ingress, public std::enable_shared_from_this<Server>
   Instant forward_deadline_ = Instant::max();
 
   RecentRevocations revocations_;
+  HeldSnapshots held_snapshots_;
   size_t pending_read_count_ = 0;
   boost::unordered_flat_map<protocol::AccountId, size_t, FixedBytesHash> owner_read_counts_;
   size_t unswept_byte_count_ = 0;  // of the replies since close_slow_sessions() was last scheduled

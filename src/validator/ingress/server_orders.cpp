@@ -156,6 +156,8 @@ void Server::on_result(const execution::BlockResultPtr& result, const protocol::
   for (const SessionId id : recipients_) {
     if (Session* session = sessions_.find(id)) push_updates(*session);
   }
+  if (certificate_) earlier_certificates_.push_back(std::move(*certificate_));
+  if (earlier_certificates_.size() == protocol::max_message_certificate_count) earlier_certificates_.pop_front();
   certificate_ = {result->header, signatures};
   expiry_window_.last_result = {height, result->header.time_ms};
   revocations_.add_block(height, result->revoked_keys);

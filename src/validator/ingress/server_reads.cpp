@@ -55,6 +55,9 @@ std::variant<T, ReadFailure> to_variant(ReadResult<T> result) {
   return result.error();
 }
 
+int64_t compute_reply_work(const protocol::AccountSnapshot& snapshot) { return std::ssize(snapshot.view.open_orders); }
+int64_t compute_reply_work(const protocol::MarketsSnapshot& snapshot) { return 4 * std::ssize(snapshot.markets); }
+
 protocol::ProvenUpdates to_proven_updates(CertifiedUpdate certified) {
   crypto::MerklePath& path = certified.proven.path;
   return {std::move(certified.certificate),
@@ -283,40 +286,76 @@ void Server::send_drop_reply(Session& session, uint64_t request_id, protocol::Dr
   send(session, std::move(reply));
 }
 
-Server::Handled Server::handle(Session& session, const protocol::AccountRequest& request) {
-  return read_account(session, request, protocol::AccountDetail::with_open_orders);
+template <class Snapshot>
+bool Server::try_send_digest(Session& session, uint64_t request_id, const std::optional<AccountId>& account,
+                             Snapshot& snapshot) {
+  const Bytes encoding = encode(snapshot);
+  if (encoding.size() <= protocol::max_inline_snapshot_bytes) return false;
+  const protocol::DigestReply reply{request_id, snapshot.height, protocol::compute_snapshot_digest(encoding)};
+  held_snapshots_.add_snapshot({account, reply.digest}, std::move(snapshot), encoding.size(), get_now());
+  send(session, reply);
+  return true;
 }
 
-Server::Handled Server::handle(Session& session, const protocol::AccountSummaryRequest& request) {
-  return read_account(session, {request.request_id, request.account}, protocol::AccountDetail::summary);
+Server::Handled Server::handle(Session& session, const protocol::DigestRequest& request) {
+  return std::visit([&](const auto& read) { return handle(session, read, true); }, request.request);
+}
+
+Server::Handled Server::handle(Session& session, const protocol::SnapshotRequest& request) {
+  const auto& [request_id, account, digest] = request;
+  session.work.take(work_quota, get_now(), read_work);
+  const bool is_authorized = !account || session.logins.contains(*account);
+  const protocol::Snapshot* held = is_authorized ? held_snapshots_.claim_snapshot({account, digest}) : nullptr;
+  const ReadFailure failure = is_authorized ? ReadFailure::unavailable : ReadFailure::not_authorized;
+  const auto send_reply = [&]<class Reply>(Reply reply) {
+    if (const auto* snapshot = std::get_if<std::variant_alternative_t<0, decltype(Reply::result)>>(held)) {
+      session.work.take(work_quota, get_now(), compute_reply_work(*snapshot));
+      reply.result = *snapshot;
+    }
+    send(session, std::move(reply));
+  };
+  account ? send_reply(protocol::AccountReply{request_id, failure})
+          : send_reply(protocol::MarketsReply{request_id, failure});
+  return {};
+}
+
+Server::Handled Server::handle(Session& session, const protocol::AccountRequest& request, bool accepts_digest) {
+  return read_account(session, request, protocol::AccountDetail::with_open_orders, accepts_digest);
+}
+
+Server::Handled Server::handle(Session& session, const protocol::AccountSummaryRequest& request, bool accepts_digest) {
+  return read_account(session, {request.request_id, request.account}, protocol::AccountDetail::summary, accepts_digest);
 }
 
 Server::Handled Server::read_account(Session& session, const protocol::AccountRequest& request,
-                                     protocol::AccountDetail detail) {
+                                     protocol::AccountDetail detail, bool accepts_digest) {
   if (const auto failure = check_read(session, &request.account)) {
     send(session, protocol::AccountReply{request.request_id, *failure});
     return {};
   }
-  auto on_read = [this, request, detail](Session& open, ReadResult<protocol::AccountSnapshot> snapshot) {
+  auto on_read = [this, request, detail, accepts_digest](Session& open,
+                                                         ReadResult<protocol::AccountSnapshot> snapshot) {
     const auto login = open.logins.find(request.account);
     if (login == open.logins.end()) snapshot = tl::unexpected(ReadFailure::not_authorized);
     // The result of the snapshot's block is on its way here, and may revoke the key.
     if (snapshot && snapshot->height > get_height() && crypto::derive_account_id(login->second.key) != request.account)
-      return static_cast<void>(read_account(open, request, detail));
-    if (snapshot) open.work.take(work_quota, get_now(), static_cast<int64_t>(snapshot->view.open_orders.size()));
+      return static_cast<void>(read_account(open, request, detail, accepts_digest));
+    if (snapshot) open.work.take(work_quota, get_now(), compute_reply_work(*snapshot));
+    if (snapshot && accepts_digest && try_send_digest(open, request.request_id, request.account, *snapshot)) return;
     send(open, protocol::AccountReply{request.request_id, to_variant(std::move(snapshot))});
   };
   environment_.backend.read_account(request.account, detail, start_read(session, on_read));
   return {};
 }
 
-Server::Handled Server::handle(Session& session, const protocol::MarketsRequest& request) {
+Server::Handled Server::handle(Session& session, const protocol::MarketsRequest& request, bool accepts_digest) {
   if (const auto failure = check_read(session, nullptr)) {
     send(session, protocol::MarketsReply{request.request_id, *failure});
     return {};
   }
-  auto on_read = [this, request](Session& open, ReadResult<protocol::MarketsSnapshot> snapshot) {
-    if (snapshot) open.work.take(work_quota, get_now(), 4 * static_cast<int64_t>(snapshot->markets.size()));
+  auto on_read = [this, request, accepts_digest](Session& open, ReadResult<protocol::MarketsSnapshot> snapshot) {
+    if (snapshot) open.work.take(work_quota, get_now(), compute_reply_work(*snapshot));
+    if (snapshot && accepts_digest && try_send_digest(open, request.request_id, std::nullopt, *snapshot)) return;
     send(open, protocol::MarketsReply{request.request_id, to_variant(std::move(snapshot))});
   };
   environment_.backend.read_markets(start_read(session, on_read));

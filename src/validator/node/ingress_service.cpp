@@ -36,6 +36,11 @@ void IngressService::track_promises(promises::PromisedOrders promised) {
   context_.core.post([this, promised = std::move(promised)]() mutable { handlers_.on_promised(std::move(promised)); });
 }
 
+void IngressService::add_certificate(const protocol::ResultCertificate& certificate) {
+  // A certificate proves itself, so the ledger ignores its sender.
+  context_.core.post([this, certificate] { context_.ledger.on_message({}, catch_up::CertificateReply{certificate}); });
+}
+
 void IngressService::read_state(std::function<void(const execution::State*)> read) {
   context_.core.post([this, read = std::move(read)]() mutable { context_.ledger.read_state(std::move(read)); });
 }

@@ -31,6 +31,7 @@ class IngressService final : private ingress::Backend {
  private:
   void submit_batch(ingress::BatchToken token, protocol::BatchBody body, const protocol::BodyDigest& digest) override;
   void track_promises(promises::PromisedOrders promised) override;
+  void add_certificate(const protocol::ResultCertificate& certificate) override;
   void read_trade_key_expiries(std::vector<ingress::TradeKeyQuery> queries,
                                ingress::ReadHandler<std::optional<ingress::TradeKeyExpiries>> on_read) override;
   void read_update_heights(std::vector<protocol::AccountId> accounts, protocol::Height height,

@@ -30,6 +30,12 @@ export const LoginStatement = struct({ connectionKey: bytes32, account: bytes16 
 const Login = struct({ account: bytes16, key: bytes32, signature: bytes64 });
 export type Login = Infer<typeof Login>;
 
+const accountRequest = struct({ requestId: u64, account: bytes16 });
+const marketsRequest = struct({ requestId: u64 });
+const certificates = struct({ certificates: list(ResultCertificate) });
+const ReadRequest = union({ accountRequest, accountSummaryRequest: accountRequest, marketsRequest });
+export type ReadRequest = Infer<typeof ReadRequest>;
+
 export const TraderMessage = union({
   hello: struct({ minVersion: u8, maxVersion: u8, chainId: bytes32, knownEpoch: option(u32), isSubscribed: bool }),
   loginRequest: struct({ logins: list(Login), connectionKey: bytes32, connectionSignature: bytes64 }),
@@ -37,11 +43,15 @@ export const TraderMessage = union({
   statusRequest: struct({ knownHeight: u64 }),
   updatesRequest: struct({ account: bytes16, after: u64 }),
   dropRequest: struct({ requestId: u64, epoch: u32, height: u64, accounts: list(bytes16) }),
-  accountRequest: struct({ requestId: u64, account: bytes16 }),
-  marketsRequest: struct({ requestId: u64 }),
-  accountSummaryRequest: struct({ requestId: u64, account: bytes16 }),
+  accountRequest,
+  marketsRequest,
+  accountSummaryRequest: accountRequest,
   promiseRequest: struct({ orders: list(struct({ plaintext: fixedBytes(212), proof: fixedBytes(128) })) }),
   subscribe: struct({ hasUpdates: bool, hasLeaderSchedule: bool }),
+  digestRequest: struct({ request: ReadRequest }),
+  snapshotRequest: struct({ requestId: u64, account: option(bytes16), digest: bytes32 }),
+  certificatesRequest: struct({ after: u64 }),
+  certificates,
 });
 export type TraderMessage = Infer<typeof TraderMessage>;
 
@@ -126,6 +136,9 @@ export const ValidatorMessage = union({
   leaderSchedule: struct({ slots: list(struct({ leader: u16, remainingUs: u32 })), packetIntervalUs: u32 }),
   promiseDeclined: struct({ reason: enumeration("not_leading", "no_credit") }),
   openRound: OpenRound,
+  versionRange: struct({ minVersion: u8, maxVersion: u8 }),
+  digestReply: struct({ requestId: u64, height: u64, digest: bytes32 }),
+  certificates,
 });
 export type ValidatorMessage = Infer<typeof ValidatorMessage>;
 export type MessageOf<Kind extends ValidatorMessage["kind"]> = Extract<ValidatorMessage, { kind: Kind }>;

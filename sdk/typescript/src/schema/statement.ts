@@ -8,6 +8,7 @@ import {
   i64,
   list,
   option,
+  remainingBytes,
   struct,
   u8,
   u16,
@@ -54,13 +55,14 @@ export type IndexSummary = Infer<typeof IndexSummary>;
 
 export const LookupRequest = struct({ tipHeight: u64, buckets: list(struct({ epoch: u32, bitCount: u8, bits: u64 })) });
 
-export const LookupReply = list(
-  struct({
-    header: ResultHeader,
-    historyPath: MerklePath,
-    outputs: list(struct({ output: StealthOutput, path: MerklePath })),
-  }),
-);
+const ProvenHeight = struct({
+  header: ResultHeader,
+  historyPath: MerklePath,
+  outputs: list(struct({ output: StealthOutput, path: MerklePath })),
+});
+export const LookupReply = list(ProvenHeight);
+
+export const ProvenPublicResult = struct({ proof: ProvenHeight, publicResult: remainingBytes });
 
 export const CompleteBucket = struct({
   header: ResultHeader,

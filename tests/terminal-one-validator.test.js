@@ -1,0 +1,27 @@
+// A terminal that reaches one validator of a live chain.
+import assert from "node:assert/strict";
+import { readFile, writeFile } from "node:fs/promises";
+import { join } from "node:path";
+import { test } from "node:test";
+
+import { Devnet, runTuvaloToExit, waitUntil } from "./harness/devnet.js";
+
+test("C39, C45: cancel-all succeeds without any confirmed read, and markets fails", async (context) => {
+  const devnet = await Devnet.start("--traders", 1, "--markets", 1, "--observers", 0, "--proof-profile", "none");
+  context.after(() => devnet.stop());
+  await devnet.runCommand("down");
+  for (const index of [1, 2, 3]) {
+    const path = join(devnet.directory, `validator-${index}`, "config.toml");
+    await writeFile(path, (await readFile(path, "utf8")).replace(/^client = "[^:]*/m, 'client = "127.0.0.2'));
+  }
+  await devnet.runCommand("start");
+  const runCommand = (...words) =>
+    runTuvaloToExit([...words, "--json", "--devnet", devnet.directory, "--trader", 0, "--timeout", 120]);
+  const { exitCode, output, errors } = await waitUntil("the cancel is not dropped", async () => {
+    const result = await runCommand("order", "cancel-all", "--market", "BTCUSDC");
+    return !/dropped/.test(result.errors) && result;
+  });
+  assert.equal(exitCode, 0, errors);
+  assert.equal(JSON.parse(output).cancelled_orders, null);
+  assert.match((await runCommand("markets")).errors, /the read within/);
+});
