@@ -1,4 +1,4 @@
-// Pre-confirmations while a run of consecutive leaders is dead.
+// What failed rounds cost the leaders after them.
 #include "sim/cluster_testing.hpp"
 #include "sim/load_generator.hpp"
 
@@ -27,6 +27,25 @@ TEST_F(DeadLeadersTest, TheNextLiveLeaderPromisesBeforeTheirRoundsAreSkipped) {
   // In virtual time. Skipping one round takes as long as the client's round trip.
   EXPECT_GE(max_delay / link_delay, 2);
   EXPECT_LT(max_delay / link_delay, 6);
+}
+
+using AbandonedProposalTest = ClusterTest;
+
+TEST_F(AbandonedProposalTest, FailsNoLaterLeadersRound) {
+  constexpr protocol::Round failed_round(60);
+  start({.stakes_usd = std::vector<uint64_t>(7, 10'000), .epoch_blocks = 10'000});
+  for (const Host& host : cluster->hosts) {
+    cluster->fabric.edit_conditions(host.id).filter = [=](HostId, uint16_t server_port, const net::SharedFrame& frame) {
+      const auto message = decode_peer_message(*frame, server_port);
+      const auto* vote = message ? std::get_if<consensus::Vote>(std::get_if<consensus::Message>(&*message)) : nullptr;
+      return vote != nullptr && vote->statement.round == failed_round ? nullptr : frame;
+    };
+  }
+  ASSERT_TRUE(wait_until([&] { return cluster->checker.get_finalized_height().value > failed_round.value + 7; }));
+  ASSERT_EQ(cluster->checker.find_block(get_epoch(), failed_round), nullptr);
+  for (uint64_t offset = 1; offset < cluster->hosts.size(); ++offset)
+    EXPECT_NE(cluster->checker.find_block(get_epoch(), failed_round + offset), nullptr) << offset << " rounds later";
+  expect_clean_history();
 }
 
 }  // namespace

@@ -66,6 +66,12 @@ void LeaderService::update_view(const consensus::Consensus& consensus) {
   if (pending_ && pending_->slot < current_slot_) pending_.reset();
   const std::vector<protocol::BlockPtr> certified_blocks = consensus.list_certified_blocks();
   certified_hash_ = (certified_blocks.empty() ? consensus.get_finalized_block() : certified_blocks.front())->hash;
+  // The ingress must forget an abandoned block before a lower height lets it send promises.
+  if (recent_blocks_.empty()) add_chain_block(consensus.get_finalized_block());
+  for (const protocol::BlockPtr& block : certified_blocks) {
+    if (!block->is_epoch_tail) add_chain_block(block);
+  }
+  if (const protocol::BlockPtr proposal = find_current_proposal()) add_chain_block(proposal);
   std::vector<consensus::LeaderSlot> slots;
   // Without a quorum this validator's promises would be void, and its idea of the next leaders wrong.
   if (context_.peers.get_connectivity(context_.clock.get_now()) != health::Connectivity::cut_off)
@@ -73,11 +79,6 @@ void LeaderService::update_view(const consensus::Consensus& consensus) {
   update_open_slot(consensus);
   update_reservation(consensus, slots.empty() ? nullptr : &slots.front());
   update_schedule(consensus.get_committee(), slots);
-  if (recent_blocks_.empty()) add_chain_block(consensus.get_finalized_block());
-  for (const protocol::BlockPtr& block : certified_blocks) {
-    if (!block->is_epoch_tail) add_chain_block(block);
-  }
-  if (const protocol::BlockPtr proposal = find_current_proposal()) add_chain_block(proposal);
   gap_scanner_.scan_blocks(promises::get_required_height(reserved_max_height_), keys_);
 }
 
@@ -105,7 +106,10 @@ void LeaderService::add_chain_block(const protocol::BlockPtr& block) {
   recent_blocks_[block->height] = block;
   if (recent_blocks_.size() > recent_block_count) recent_blocks_.erase(recent_blocks_.begin());
   known_height_ = std::max(known_height_, block->height);
-  if (!gap_scanner_.add_block(block))
+  // A limit shows that a promise may have left under an earlier `reserved_max_height_`.
+  const bool may_have_promised = max_safe_height_ != protocol::Height(UINT64_MAX) ||
+                                 promises::get_required_height(reserved_max_height_) <= known_height_;
+  if (!gap_scanner_.add_block(block) && may_have_promised)
     max_safe_height_ = std::min(max_safe_height_, block->height + protocol::max_stream_wait_blocks);
 }
 
