@@ -23,8 +23,24 @@ The limiter takes the path's delay from the least round trip of heartbeats to a 
 the estimate of [O6](o6-slow-link-limit-never-ends.md). The 20 s of [O7](o7-slow-link-limit-across-regions.md) count only time without a queue,
 so the limit outlasts a link that stays slow. In their scripts, the full rate returned about 9 and 11 s after the links.
 
-Open: blocks stop until what was queued before the detection has left. With 80 to 100 ms of delay, faults of 3 s stopped them for about 6 s,
-and one of 6 s for 10 s. Detection must outlast a burst that the links can carry. These were built, and run in the simulator at twice the
+On real processes that detection often never came. It needs acknowledgements, which wait in the same queues, or stop once every peer is suspected.
+So a lane also stops admitting and promising without it, once blocks and 128 undelivered orders are 300 ms late, and stalls within 1 s of each other count as one.
+A lane below the mean is exempt, because a hot lane's overload otherwise got 33 orders of quiet lanes refused.
+
+These are real processes on one busy machine: four validators, 4,000 orders/s, and 10 s of links with 200 kB/s and a 300 ms buffer.
+
+| Build | Longest gap between blocks in each run, s |
+|---|---|
+| Without the early stop | 2.9, 6.6, 8.0, 8.4, 9.6, 10.6, 13.5 |
+| Early stop of accounts above their fair share only | 4.9 |
+| Early stop of all accounts | 3.5, 3.9, 4.1 |
+| That, with the fix of [F2](f2-abandoned-proposal-fails-later-rounds.md) (kept) | 2.1, 3.6, 3.7 |
+| Early stop at 200 ms | 3.0, 3.1 |
+| `TCP_NOTSENT_LOWAT` of 8 kB, with other messages ahead of batches | 3.0, and at most 3 blocks a second for 8 s |
+| That, with the first early stop | 3.7, and 4 blocks during the fault |
+
+Open: blocks stop until what was queued before the stop has left. In one trace 340 kB took 2.5 s, and the next block 3 s more, through lengthened round timeouts.
+With 80 ms of delay and 100 kB/s for 3 s, the gap was 2.5 s without the early stop and 3.1 s with it, in one run each. Detection must outlast a burst that the links can carry. These were built, and run in the simulator at twice the
 links' capacity on six seeds:
 
 | Attempt | Longest gap between blocks, mean |
@@ -34,7 +50,7 @@ links' capacity on six seeds:
 | Add the queue's delay to the round's timeout (kept, see [K21](k21-refusals-below-capacity.md)) | 668 ms |
 | Both | 1,103 ms |
 
-A block needs the queued batches themselves, because its leader has promised their orders. `TCP_NOTSENT_LOWAT` was not tried. Faster growth
+A block needs the queued batches themselves, because its leader has promised their orders. Faster growth
 of the limit overshot the links, and failed the first test below.
 
 ## Tests
@@ -42,8 +58,10 @@ of the limit overshot the links, and failed the first test below.
 `SlowLinks.BlocksResumeWhileTheOverloadLasts` fails without the limiter, with 6 blocks in 6 s.
 `SlowLinks.KnownIssueK18BlocksStopWhenTheLinksFirstOverload` is expected to fail.
 `SlowLinkLimiter.RefusesNothingSoonAfterALinkWithUnequalDelaysRecovers` and `LastsWhileTheLinkStaysSlow` fail with the earlier limiter.
+`SlowLinkLimiter.BoundsTheBacklogBeforeItHasDetectedASlowLink` holds the early stop.
 
 ## Cost
 
 In that run, 31,105 orders were saved instead of 41,057, most of which had waited for the fault's end. The limit lasts a few
 seconds after the links recover.
+A busy validator that is cut off refuses orders, cancels too, after 300 ms. Since blocks resume sooner, queued orders can expire: the three runs dropped 0, 18 and 409.

@@ -153,8 +153,14 @@ Grant Controller::compute_grant(Instant now, const LaneProgress& lane, const Bac
 
   grant.pace = update_network_stage(now, elapsed, lane, backlog);
   if (has_link_queue_) grant.bottleneck = Stage::network;
-  const LinkProgress link{lane.admitted_count, lane.get_completed_count(Stage::network),
-                          queues_.front().get_oldest_age(now), backlog.finalized_block_age, backlog.quorum_round_trip};
+  const bool is_quiet = lane.admitted_count - lane.get_completed_count(Stage::consensus) <
+                        backlog.unfinalized_order_count / static_cast<int64_t>(backlog.lane_count);
+  const LinkProgress link{lane.admitted_count,
+                          lane.get_completed_count(Stage::network),
+                          queues_.front().get_oldest_age(now),
+                          backlog.finalized_block_age,
+                          backlog.quorum_round_trip,
+                          is_quiet};
   const std::optional<int64_t> link_limit = slow_link_.update_limit(elapsed, link);
   if (link_limit) {
     for (int64_t reserve_count = 0; int64_t& limit : grant.admission_limits) {

@@ -10,6 +10,9 @@ namespace {
 constexpr Duration stall_age = 300ms;
 constexpr Duration sample_interval = 100ms;
 constexpr int min_delivery_sample_count = 4;
+constexpr int64_t min_backlog_order_count = 128;
+// Refusals can end a stall before it has enough samples. On a slow link the next one follows within this time.
+constexpr Duration max_stall_interval = 1s;
 // Once limited, a lane drains at these ages. It resumes when it is empty and the last block's age is below half of the
 // second. Both are on top of what the path's round trip explains.
 constexpr Duration drain_order_age = 150ms;
@@ -26,14 +29,21 @@ constexpr Duration max_queueless_duration = 20s;
 
 }  // namespace
 
+bool SlowLinkLimiter::is_backlogged(const LinkProgress& link) const {
+  return !link.is_quiet && std::min(link.oldest_age, link.finalized_block_age) >= stall_age + 2 * path_round_trip_ &&
+         link.admitted_count - link.delivered_count >= min_backlog_order_count;
+}
+
 bool SlowLinkLimiter::detect_slow_link(Duration elapsed, const LinkProgress& link) {
-  if (link.oldest_age < stall_age || link.finalized_block_age < stall_age) {
+  const bool is_stalled = link.oldest_age >= stall_age && link.finalized_block_age >= stall_age;
+  if (!is_stalled && (!stall_ || stall_->duration >= stall_->expiry_time)) {
     stall_.reset();
     return false;
   }
   if (!stall_) stall_ = {.first_delivered_count = link.delivered_count, .delivered_count = link.delivered_count};
   stall_->duration += elapsed;
-  if (link.delivered_count > stall_->delivered_count && stall_->duration >= stall_->next_sample_time) {
+  if (is_backlogged(link)) stall_->expiry_time = stall_->duration + max_stall_interval;
+  if (is_stalled && link.delivered_count > stall_->delivered_count && stall_->duration >= stall_->next_sample_time) {
     ++stall_->delivery_sample_count;
     stall_->next_sample_time = stall_->duration + sample_interval;
   }
@@ -48,7 +58,11 @@ std::optional<int64_t> SlowLinkLimiter::update_limit(Duration elapsed, const Lin
   if (queueless_duration_ >= max_queueless_duration) orders_per_second_.reset();
   if (!orders_per_second_) {
     queueless_duration_ = {};
-    if (!detect_slow_link(elapsed, link)) return std::nullopt;
+    if (!detect_slow_link(elapsed, link)) {
+      if (is_backlogged(link)) return static_cast<int64_t>(admission_limit_);
+      admission_limit_ = static_cast<double>(link.admitted_count);
+      return std::nullopt;
+    }
     orders_per_second_ =
         static_cast<double>(link.delivered_count - stall_->first_delivered_count) / (stall_->duration / 1.0s);
     stall_.reset();

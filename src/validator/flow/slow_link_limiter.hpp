@@ -15,6 +15,7 @@ struct LinkProgress {
   Duration oldest_age{};  // of the undelivered orders
   Duration finalized_block_age{};
   Duration round_trip{};  // to a quorum, through the same queues as the orders
+  bool is_quiet = false;  // it has fewer unfinalized orders than the mean lane
 };
 
 class SlowLinkLimiter {
@@ -30,8 +31,11 @@ class SlowLinkLimiter {
     int64_t delivered_count = 0;
     Duration next_sample_time{};  // as a `duration`
     int delivery_sample_count = 0;
+    Duration expiry_time{};  // as a `duration`. Until then, a further stall continues this one.
   };
 
+  // Whether blocks have stopped while many orders are late. More orders would prolong that, whatever its cause.
+  bool is_backlogged(const LinkProgress& link) const;
   // Unlike a halt, a slow link keeps delivering. Unlike the end of a pause, it does so gradually.
   bool detect_slow_link(Duration elapsed, const LinkProgress& link);
 

@@ -98,7 +98,7 @@ TEST(SlowLinkLimiter, LastsWhileTheLinkStaysSlow) {
     LinkModel model{round_trip};
     model.run_for(10s, 10us);
     model.run_for(10s, 10ms);
-    ASSERT_GT(std::exchange(model.max_block_age, 0us), 5s);
+    ASSERT_GT(std::exchange(model.max_block_age, 0us), 3s);
     const int64_t first_count = model.link.delivered_count;
     for (Duration duration{}; duration < 120s; duration += 100ms) {
       model.run_for(100ms, 10ms);
@@ -107,6 +107,16 @@ TEST(SlowLinkLimiter, LastsWhileTheLinkStaysSlow) {
     EXPECT_LT(model.max_block_age / 1ms, 3'000) << "round trip of " << round_trip / 1ms << " ms";
     EXPECT_GT(model.link.delivered_count - first_count, 120s / 10ms / 2);
   }
+}
+
+// Acknowledgements wait in the peers' queues too, so a slow link can look like one that delivers nothing.
+TEST(SlowLinkLimiter, BoundsTheBacklogBeforeItHasDetectedASlowLink) {
+  LinkModel model{2ms};
+  ASSERT_EQ(model.run_for(1s, 10us), 0);
+  model.run_for(5s, 1h);
+  EXPECT_LT(model.link.admitted_count - model.link.delivered_count, 400);
+  model.run_for(20ms, 10us);
+  EXPECT_EQ(model.run_for(1s, 10us), 0);
 }
 
 TEST(SlowLinkLimiter, EndsAlthoughOrdinaryDelaysKeepItDraining) {
