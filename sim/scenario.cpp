@@ -330,18 +330,27 @@ class Scenario {
   }
 
   // The faulty trader discards or corrupts most of its own submissions, and no leader carries a registration. So the
-  // chain's time to register it starts with the first that leaves intact.
+  // chain's time to register it starts with the first that leaves intact. Its SDK must go on submitting until then.
   void wait_for_intact_registration() {
-    const auto is_sent = std::make_shared<bool>(false);
+    struct Submissions {
+      size_t count = 0;
+      bool has_intact = false;
+    };
+    const auto submissions = std::make_shared<Submissions>();
     auto& filter = cluster_.fabric.edit_conditions(first_trader_host + trader_count - 1).filter;
     if (!filter) return;
-    filter = [is_sent, misuse = filter](HostId host, uint16_t port, const net::SharedFrame& frame) {
+    filter = [submissions, misuse = filter](HostId host, uint16_t port, const net::SharedFrame& frame) {
       net::SharedFrame sent = misuse(host, port, frame);
-      *is_sent |= sent && *sent == *frame &&
-                  std::holds_alternative<protocol::Submit>(decode<protocol::TraderMessage>(*frame).value());
+      if (!std::holds_alternative<protocol::Submit>(decode<protocol::TraderMessage>(*frame).value())) return sent;
+      ++submissions->count;
+      submissions->has_intact |= sent && *sent == *frame;
       return sent;
     };
-    scheduler_.run_until([&] { return *is_sent; }, 10 * recovery_timeout);
+    const Instant deadline = scheduler_.get_now() + 10 * recovery_timeout;
+    while (!submissions->has_intact && checker_.get_violation().empty() && scheduler_.get_now() < deadline) {
+      expect_within_timeout("the faulty trader submits again",
+                            [&, count = submissions->count] { return submissions->count > count; });
+    }
   }
 
   void check_recovery() {
@@ -354,8 +363,8 @@ class Scenario {
     // Traders would hide a dead lane by moving to another validator.
     const protocol::LaneTips tips = checker_.get_finalized_tips();
     expect_within_timeout("every honest lane advances", [&] { return cluster_.have_lanes_advanced(tips); });
-    if (traders_.back().get_saved_count() == 0) wait_for_intact_registration();
     for (Trader& trader : traders_) {
+      if (&trader == &traders_.back() && trader.get_saved_count() == 0) wait_for_intact_registration();
       const size_t saved_count = trader.get_saved_count();
       expect_within_timeout("each trader saves an order", [&] { return trader.get_saved_count() > saved_count; });
       trader.stop_trading();
