@@ -401,31 +401,45 @@ TEST_F(SlowLinks, KnownIssueK18BlocksStopWhenTheLinksFirstOverload) {
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(min_block_count, 0) << "K18: no block for 250 ms", "K18: ");
 }
 
-// A lane is distrusted after it has failed a proposal, so the validators are faulty in turn.
-TEST_F(Overload, KnownIssueK31AFaultyLaneFailsTheRoundsOfHonestLeaders) {
-  limited_stage = Stage::execution;
-  start();
-  const auto committee =
-      protocol::Committee::create(cluster->genesis.compute_chain_id(), cluster->checker.get_epoch_info()).value();
-  const auto has_block = [&](protocol::Round round) {
-    return cluster->checker.find_block(committee->get_epoch(), round) != nullptr;
-  };
-  const auto find_last_round = [&] {
-    protocol::Round round(2'000);
-    while (!has_block(round)) round = round - 1;
-    return round;
-  };
-  size_t failed_count = 0;
-  for (const Host& host : cluster->hosts) {
-    const protocol::Round first_round = find_last_round();
-    set_misbehavior(*cluster, host, {Misbehavior::withhold_witnesses});
-    offer_load(0.1, 2s);
-    set_misbehavior(*cluster, host, {});
-    offer_load(0.1, 1s);
-    for (protocol::Round round = find_last_round(); round > first_round; round = round - 1)
-      failed_count += !has_block(round) && committee->get_leader(round) != host.validator_index;
+class FaultyLanes : public Overload {
+ protected:
+  // A lane is distrusted after it has failed a proposal, so the validators are faulty in turn. One that has failed its
+  // own round is skipped for a while, so only the rounds of those that have not been faulty yet count.
+  size_t count_failed_rounds() {
+    limited_stage = Stage::execution;
+    start();
+    const auto committee =
+        protocol::Committee::create(cluster->genesis.compute_chain_id(), cluster->checker.get_epoch_info()).value();
+    const auto has_block = [&](protocol::Round round) {
+      return cluster->checker.find_block(committee->get_epoch(), round) != nullptr;
+    };
+    const auto find_last_round = [&] {
+      protocol::Round round(2'000);
+      while (!has_block(round)) round = round - 1;
+      return round;
+    };
+    size_t failed_count = 0;
+    for (const Host& host : cluster->hosts) {
+      const protocol::Round first_round = find_last_round();
+      set_misbehavior(*cluster, host, {Misbehavior::withhold_witnesses});
+      offer_load(0.1, 2s);
+      set_misbehavior(*cluster, host, {});
+      offer_load(0.1, 1s);
+      for (protocol::Round round = find_last_round(); round > first_round; round = round - 1)
+        failed_count += !has_block(round) && committee->get_leader(round) > host.validator_index;
+    }
+    EXPECT_EQ(cluster->checker.get_violation(), "");
+    return failed_count;
   }
-  ASSERT_EQ(cluster->checker.get_violation(), "");
+};
+
+TEST_F(FaultyLanes, FailNoRoundOfAnHonestLeaderAtALowRate) {
+  pushes_to_guards = true;
+  EXPECT_EQ(count_failed_rounds(), 0);
+}
+
+TEST_F(FaultyLanes, KnownIssueK31FailTheRoundsOfHonestLeadersThatGetNoWitnesses) {
+  const size_t failed_count = count_failed_rounds();
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failed_count, 0) << "K31: honest leaders' rounds failed", "K31: ");
 }
 

@@ -1,5 +1,6 @@
 // Validator 0 withholds witnesses.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "protocol/supported_version.hpp"
 #include "sim/load_generator.hpp"
@@ -51,7 +52,9 @@ class WithholdingCluster : public Cluster {
   // Calls `on_proposal` for each copy of a proposal that an honest validator sends.
   void watch_proposals(const std::function<void(const protocol::Block&)>& on_proposal) {
     for (HostId host = 1; host < hosts.size(); ++host) {
-      filter_messages(host, [on_proposal](PeerMessage& message) {
+      filter_messages(host, [this, on_proposal](PeerMessage& message) {
+        auto* heartbeat = find_message<consensus::Message, consensus::Heartbeat>(message);
+        if (heartbeat != nullptr && is_congested_) heartbeat->report.network_delay_ms = 1;
         if (const auto* proposal = find_message<consensus::Message, consensus::Proposal>(message))
           on_proposal(*proposal->block);
         return true;
@@ -59,9 +62,18 @@ class WithholdingCluster : public Cluster {
     }
   }
 
+  // The honest validators report the shortest queue from now on, so leaders propose batches on trust.
+  void report_congestion() {
+    is_congested_ = true;
+    watch_proposals([](const protocol::Block&) {});
+    scheduler.run_for(100ms);
+  }
+
   std::optional<LoadGenerator> generator;
 
  private:
+  bool is_congested_ = false;
+
   // `filter` may change a message, and returns whether to send it.
   void filter_messages(HostId host, const std::function<bool(PeerMessage&)>& filter) {
     fabric.edit_conditions(host).filter = [filter](HostId, uint16_t server_port, net::SharedFrame frame) {
@@ -111,38 +123,57 @@ TEST(Withholding, AWeakerRuleLosesWitnessesInThatPowerLoss) {
 enum class IngressDeath : uint8_t { never, after_sending, after_proposal };
 
 // The second parameter is `pushes_to_guards`.
-class WithheldLane : public testing::TestWithParam<std::tuple<IngressDeath, bool>> {};
-
-TEST_P(WithheldLane, FailsOneProposal) {
-  const IngressDeath death = std::get<0>(GetParam());
-  // Validator 0 has too little stake to lead. Every leader gets its entries, and nobody its witnesses.
-  WithholdingCluster cluster(0, {10'000, 9'000'000, 9'000'000, 9'000'000, 9'000'000, 9'000'000, 9'000'000},
-                             std::get<1>(GetParam()));
-  const auto cut_power = [&] { cluster.cut_power(cluster.hosts[0]); };
-  std::optional<bool> was_dead_at_proposal;
-  std::map<protocol::Round, Height> proposed_heights;
-  std::optional<uint64_t> withheld_sequence;
-  cluster.watch_proposals([&](const protocol::Block& block) {
-    proposed_heights[block.round] = block.height;
-    if (!withheld_sequence || get_lane_tip(block.payload.lane_tips, 0).sequence < withheld_sequence) return;
-    if (!was_dead_at_proposal) was_dead_at_proposal = !cluster.hosts[0].validator;
-    if (death == IngressDeath::after_proposal) cluster.scheduler.run_after(0ms, cut_power);
-  });
-  // Starting right after a proposal leaves a whole slot between the first withheld batch and the next proposal.
-  if (death == IngressDeath::after_sending) {
-    ASSERT_TRUE(cluster.scheduler.run_until([&] { return !proposed_heights.empty(); }, 1s));
+class WithheldLane : public testing::TestWithParam<std::tuple<IngressDeath, bool>> {
+ protected:
+  void withhold_witnesses(bool is_congested) {
+    const IngressDeath death = std::get<0>(GetParam());
+    // Validator 0 has too little stake to lead. Every leader gets its entries, and nobody its witnesses.
+    WithholdingCluster cluster(0, {10'000, 9'000'000, 9'000'000, 9'000'000, 9'000'000, 9'000'000, 9'000'000},
+                               std::get<1>(GetParam()));
+    if (is_congested) cluster.report_congestion();
+    const auto cut_power = [&] { cluster.cut_power(cluster.hosts[0]); };
+    std::map<protocol::Round, Height> proposed_heights;
+    std::optional<uint64_t> withheld_sequence;
+    cluster.watch_proposals([&](const protocol::Block& block) {
+      proposed_heights[block.round] = block.height;
+      if (!withheld_sequence || get_lane_tip(block.payload.lane_tips, 0).sequence < withheld_sequence) return;
+      if (!was_dead_at_proposal) was_dead_at_proposal = !cluster.hosts[0].validator;
+      if (death == IngressDeath::after_proposal) cluster.scheduler.run_after(0ms, cut_power);
+    });
+    // Starting right after a proposal leaves a whole slot between the first withheld batch and the next proposal.
+    if (death == IngressDeath::after_sending) {
+      ASSERT_TRUE(cluster.scheduler.run_until([&] { return !proposed_heights.empty(); }, 1s));
+    }
+    cluster.start_withholding([&](PeerMessage& message) {
+      auto* batch = find_message<lanes::Message, lanes::BatchMessage>(message);
+      if (batch == nullptr || !std::exchange(batch->witnesses, std::nullopt) || withheld_sequence) return;
+      withheld_sequence = batch->batch->header.sequence;
+      if (death == IngressDeath::after_sending) cluster.scheduler.run_after(3ms, cut_power);
+    });
+    EXPECT_TRUE(cluster.wait_for_blocks(40));
+    EXPECT_TRUE(withheld_sequence.has_value());
+    const uint64_t height_count = (proposed_heights.rbegin()->second - proposed_heights.begin()->second).value + 1;
+    failed_proposal_count = proposed_heights.size() - height_count;
+    EXPECT_EQ(cluster.checker.get_violation(), "");
   }
-  cluster.start_withholding([&](PeerMessage& message) {
-    auto* batch = find_message<lanes::Message, lanes::BatchMessage>(message);
-    if (batch == nullptr || !std::exchange(batch->witnesses, std::nullopt) || withheld_sequence) return;
-    withheld_sequence = batch->batch->header.sequence;
-    if (death == IngressDeath::after_sending) cluster.scheduler.run_after(3ms, cut_power);
-  });
-  EXPECT_TRUE(cluster.wait_for_blocks(40));
-  EXPECT_EQ(was_dead_at_proposal, death == IngressDeath::after_sending);
-  const uint64_t height_count = (proposed_heights.rbegin()->second - proposed_heights.begin()->second).value + 1;
-  EXPECT_EQ(proposed_heights.size(), height_count + 1);
-  EXPECT_EQ(cluster.checker.get_violation(), "");
+
+  std::optional<bool> was_dead_at_proposal;  // of the first withheld batch
+  size_t failed_proposal_count = 0;
+};
+
+TEST_P(WithheldLane, FailsOneProposalOnlyIfWitnessesGoToCheckersAlone) {
+  withhold_witnesses(/*is_congested=*/false);
+  const auto [death, pushes_to_guards] = GetParam();
+  EXPECT_EQ(failed_proposal_count, pushes_to_guards ? 0 : 1);
+  EXPECT_EQ(was_dead_at_proposal,
+            pushes_to_guards ? std::nullopt : std::optional(death == IngressDeath::after_sending));
+}
+
+TEST_P(WithheldLane, KnownIssueK31FailsOneProposalOnCongestedLinks) {
+  withhold_witnesses(/*is_congested=*/true);
+  EXPECT_EQ(was_dead_at_proposal, std::get<0>(GetParam()) == IngressDeath::after_sending);
+  EXPECT_LE(failed_proposal_count, 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failed_proposal_count, 0) << "K31: an honest leader's round failed", "K31: ");
 }
 
 INSTANTIATE_TEST_SUITE_P(FaultyOrDead, WithheldLane,

@@ -53,6 +53,8 @@ struct Context {
   // From sending a batch of this lane until a leader acknowledges it, smoothed.
   Duration batch_round_trip{};
   bool pushes_to_guards = options.max_guard_push_orders_per_second > 0;
+  bool pushes_to_leaders = false;
+  double total_bytes_per_second = 0;  // of all lanes' batches
   bool is_proposal_due = false;
   bool has_deferred_batch = false;
   std::vector<Command> commands;
@@ -95,7 +97,8 @@ struct Context {
     const bool is_deferred = is_upcoming_leader(own_index) && !is_proposal_due;
     has_deferred_batch |= is_deferred;
     const auto holders = std::ranges::partition(recipients, [&](ValidatorIndex peer) {
-      return !gets_witnesses(batch->header.hash, peer) && !(is_deferred && is_upcoming_leader(peer));
+      return !gets_witnesses(batch->header.hash, peer) &&
+             !((is_deferred || pushes_to_leaders) && is_upcoming_leader(peer));
     });
     commands.emplace_back(
         SendMessage{{holders.begin(), holders.end()}, BatchMessage{batch, {}, witnesses}, is_deferred});

@@ -40,6 +40,9 @@ class Lanes {
   const LaneTips& get_finalized_tips() const { return context_.finalized_tips; }
   // While it is true no batch is deferred, so each reaches the voters with the proposal and not a hop after it.
   void set_proposal_due(bool is_due);
+  double get_total_bytes_per_second() const { return context_.total_bytes_per_second; }
+  // Whether the upcoming leaders get the witnesses of every batch.
+  void set_leader_push(bool is_enabled) { context_.pushes_to_leaders = is_enabled; }
   bool pushes_to_guards() const { return context_.pushes_to_guards; }
   // Leads to an AcceptPayload command once the block's batches are here, unless its tips are invalid.
   void check_payload(Instant now, protocol::BlockPtr block, protocol::BlockPtr parent);

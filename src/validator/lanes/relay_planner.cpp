@@ -37,6 +37,7 @@ void RelayPlanner::on_tick() {
   }
   mean_bytes_per_second_ = total_rate / std::max(lane_count, 1.0);
 
+  context_.total_bytes_per_second = total_rate;
   context_.pushes_to_guards =
       total_rate / sizeof(crypto::SealedEntry) < context_.options.max_guard_push_orders_per_second;
 

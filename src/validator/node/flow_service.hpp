@@ -8,8 +8,7 @@ namespace tuvalo::node {
 
 class FlowService {
  public:
-  FlowService(ValidatorContext& context, IngressService& ingress, LaneService& lanes,
-              const VerificationService& verification)
+  FlowService(ValidatorContext& context, IngressService& ingress, LaneService& lanes, VerificationService& verification)
       : context_(context), ingress_(ingress), lanes_(lanes), verification_(verification) {}
 
   void on_tick(Instant now, const protocol::Committee& committee);
@@ -17,10 +16,12 @@ class FlowService {
   void export_metrics() const;
 
  private:
+  void update_leader_push(const protocol::Committee& committee);
+
   ValidatorContext& context_;
   IngressService& ingress_;
   LaneService& lanes_;
-  const VerificationService& verification_;
+  VerificationService& verification_;
   flow::Controller controller_;
   std::optional<flow::Stage> bottleneck_;
   protocol::Height finalized_height_;

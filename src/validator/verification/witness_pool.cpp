@@ -69,6 +69,7 @@ bool WitnessPool::is_proposable(const protocol::Batch& batch) const {
   if (found == entries_.end() || found->second.is_mismatched) return false;
   const Entry& entry = found->second;
   if (entry.witnesses || entry.is_reported_synced) return true;
+  if (has_leader_push_) return false;
   // A validator that dies can lose witnesses that were still in its send buffers.
   const ValidatorIndex lane = batch.header.lane;
   return is_trusted(lane) && !ranking_.is_down(lane);

@@ -65,6 +65,8 @@ class WitnessPool {
   // Call it after the ranking has changed its committee.
   void on_committee_changed();
   void set_quorum_round_trip(Duration round_trip) { quorum_round_trip_ = round_trip; }
+  // While lanes push every witness to the upcoming leaders, no batch is proposed on trust.
+  void set_leader_push(bool is_enabled) { has_leader_push_ = is_enabled; }
   void set_network_delay(Duration delay) {
     network_delay_ = delay;
     requests_.set_network_delay(delay);
@@ -210,6 +212,7 @@ class WitnessPool {
   Instant sync_time_;
   bool are_reports_urgent_ = true;
   bool is_proposal_due_ = false;
+  bool has_leader_push_ = false;
   uint64_t flush_count_ = 0;
 
   std::optional<PendingVote> vote_;
