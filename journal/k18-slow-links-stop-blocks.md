@@ -24,18 +24,20 @@ the estimate of [O6](o6-slow-link-limit-never-ends.md). The 20 s of [O7](o7-slow
 so the limit outlasts a link that stays slow. In their scripts, the full rate returned about 9 and 11 s after the links.
 
 On real processes that detection often never came. It needs acknowledgements, which wait in the same queues, or stop once every peer is suspected.
-So a lane also stops admitting and promising without it, once blocks and 128 undelivered orders are 300 ms late, and stalls within 1 s of each other count as one.
-A lane below the mean is exempt, because a hot lane's overload otherwise got 33 orders of quiet lanes refused.
+So a lane also stops admitting and promising without it, once blocks and 128 undelivered orders are 400 ms late, and stalls within 1 s of each other count as one.
+A lane below the mean is exempt, because a hot lane's overload otherwise got 33 orders of quiet lanes refused. At 300 ms, the microburst tests failed 8 of 24 runs,
+and still 12 of 44 with an exemption for a queue that drains soon.
 
 These are real processes on one busy machine: four validators, 4,000 orders/s, and 10 s of links with 200 kB/s and a 300 ms buffer.
 
 | Build | Longest gap between blocks in each run, s |
 |---|---|
 | Without the early stop | 2.9, 6.6, 8.0, 8.4, 9.6, 10.6, 13.5 |
-| Early stop of accounts above their fair share only | 4.9 |
+| Early stop at 300 ms, of accounts above their fair share only | 4.9 |
 | Early stop of all accounts | 3.5, 3.9, 4.1 |
-| That, with the fix of [F2](f2-abandoned-proposal-fails-later-rounds.md) (kept) | 2.1, 3.6, 3.7 |
-| Early stop at 200 ms | 3.0, 3.1 |
+| That, with the fix of [F2](f2-abandoned-proposal-fails-later-rounds.md) | 2.1, 3.6, 3.7 |
+| That, at 400 ms (kept) | 1.9, 2.1, 2.7, 3.2 |
+| Early stop at 200 ms, without F2's fix | 3.0, 3.1 |
 | `TCP_NOTSENT_LOWAT` of 8 kB, with other messages ahead of batches | 3.0, and at most 3 blocks a second for 8 s |
 | That, with the first early stop | 3.7, and 4 blocks during the fault |
 
@@ -64,4 +66,4 @@ of the limit overshot the links, and failed the first test below.
 
 In that run, 31,105 orders were saved instead of 41,057, most of which had waited for the fault's end. The limit lasts a few
 seconds after the links recover.
-A busy validator that is cut off refuses orders, cancels too, after 300 ms. Since blocks resume sooner, queued orders can expire: the three runs dropped 0, 18 and 409.
+A busy validator that is cut off refuses orders, cancels too, after 400 ms. Queued orders can still expire: the four runs dropped 0, 0, 56 and 216, against 0 to 553 before.

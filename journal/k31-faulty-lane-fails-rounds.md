@@ -37,4 +37,5 @@ fails one round, and is distrusted for a minute or more. These attempts to cover
 
 ## Cost
 
-Below that rate, up to two more copies of each witness are sent, matched and logged. The effect on latency was not measured.
+Below that rate, up to two more copies of each witness are sent, matched and logged. Together with the fix of O1, the median finality rose by 0-6% at delays of 0 to 80 ms,
+in one run each with four validators on a busy machine.

@@ -47,3 +47,12 @@ Per round, one packet to each peer and a few of 13 bytes to each active client. 
 While the open round's leader is slow or unreachable, a pre-confirmation waits for its cutoff or the end of its round. Under pressure an ingress asks the third
 leader, so a light client's pre-confirmation often comes only with its outcome. A faulty ingress can cause that too, and is not left for it.
 After an unexpected stall, the waiting orders can execute one block later. The SDKs of release 0.4.0 get no `OpenRound`, and keep the bug.
+
+Pre-confirmation p50 / p99 in ms, with four validators at 2,000 orders/s, in one run each on a busy machine. Clients have no delay to any validator.
+
+| Delay between validators | First fix | This one |
+|---|---|---|
+| None | 13 / 70 | 14 / 67 |
+| 20 ms | 11 / 47 | 19 / 74 |
+| 35 ms | 6 / 35 | 20 / 127 |
+| 80 ms | 3 / 22 | 105 / 250 |

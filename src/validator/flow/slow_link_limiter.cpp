@@ -10,6 +10,8 @@ namespace {
 constexpr Duration stall_age = 300ms;
 constexpr Duration sample_interval = 100ms;
 constexpr int min_delivery_sample_count = 4;
+// Longer than the gap that a microburst causes.
+constexpr Duration backlog_age = 400ms;
 constexpr int64_t min_backlog_order_count = 128;
 // Refusals can end a stall before it has enough samples. On a slow link the next one follows within this time.
 constexpr Duration max_stall_interval = 1s;
@@ -30,7 +32,7 @@ constexpr Duration max_queueless_duration = 20s;
 }  // namespace
 
 bool SlowLinkLimiter::is_backlogged(const LinkProgress& link) const {
-  return !link.is_quiet && std::min(link.oldest_age, link.finalized_block_age) >= stall_age + 2 * path_round_trip_ &&
+  return !link.is_quiet && std::min(link.oldest_age, link.finalized_block_age) >= backlog_age + 2 * path_round_trip_ &&
          link.admitted_count - link.delivered_count >= min_backlog_order_count;
 }
 

@@ -114,7 +114,7 @@ TEST(SlowLinkLimiter, BoundsTheBacklogBeforeItHasDetectedASlowLink) {
   LinkModel model{2ms};
   ASSERT_EQ(model.run_for(1s, 10us), 0);
   model.run_for(5s, 1h);
-  EXPECT_LT(model.link.admitted_count - model.link.delivered_count, 400);
+  EXPECT_LT(model.link.admitted_count - model.link.delivered_count, 500);
   model.run_for(20ms, 10us);
   EXPECT_EQ(model.run_for(1s, 10us), 0);
 }
