@@ -35,7 +35,10 @@ The rows are from different commits and seeds, and the last column is too small 
 Tried without gain: later witness fetches for a vote, and deferring resent orders after more kinds of move.
 
 Open: when only a hot lane has a queue, leaders see none and carry its orders. Believing one validator's report would let a faulty one delay
-every leader, so that was not built.
+every leader, so that was not kept.
+
+That rule, and a wait of up to 600 ms before carrying the orders of a void promise, each passed 20 of 20 runs with stalling hosts. So did the build without them,
+so neither showed a gain. With the fixes of O1 and [F2](f2-abandoned-proposal-fails-later-rounds.md), that test failed 2 of 28 runs on seeds 7 to 20, one of them with refusals.
 
 ## Tests
 
