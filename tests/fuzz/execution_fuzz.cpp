@@ -152,11 +152,20 @@ std::vector<Bytes> make_snapshot_seeds() {
   return seeds;
 }
 
+// A state of format 2 whose validator set has version 3 is encoded in format 3.
+void run_snapshot_of_version_2(ByteView input) {
+  const Result<Snapshot> decoded = decode<Snapshot>(input);
+  if (!decoded) return;
+  const Bytes encoded = encode(*decoded);
+  const bool is_migrated = input.front() == 2 && encoded.front() == 3;
+  TUVALO_ASSERT(is_migrated ? decode_canonical<Snapshot>(encoded).has_value() : std::ranges::equal(encoded, input));
+}
+
 const Registration registrations[] = {
     {"execution", {run_execution<latest_protocol_version>, [] { return make_random_seeds(40, 300); }, 200}},
     {"snapshot", {decode_canonical<Snapshot>, make_snapshot_seeds<latest_protocol_version>, 5000}},
     {"execution_version_2", {run_execution<2>, [] { return make_random_seeds(40, 300); }, 200}},
-    {"snapshot_version_2", {decode_canonical<Snapshot>, make_snapshot_seeds<2>, 5000}},
+    {"snapshot_version_2", {run_snapshot_of_version_2, make_snapshot_seeds<2>, 5000}},
 };
 
 }  // namespace
