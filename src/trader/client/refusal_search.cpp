@@ -8,6 +8,7 @@ using protocol::Threshold;
 constexpr Duration poll_interval = 10ms;
 // A busy validator does not answer.
 constexpr int64_t request_timeout_factor = 4;
+constexpr Duration failure_retry_delay = 500ms;
 // After this long, the answers of a quorum end a search even if they lack the blocks.
 constexpr Duration min_failed_search_duration = 5s;
 constexpr size_t max_active_search_count = 32;
@@ -51,10 +52,11 @@ void RefusalSearch::send_requests(const Key& key, Search& search, Duration reply
   for (const protocol::ValidatorInfo& validator : links_.get_targets()) {
     if (!asks_all && !links_.uses_leader_links() && context_.has_stake(reachable, Threshold::one_honest)) return;
     if (!links_.is_unreachable(validator.index)) reachable.insert(validator.index);
-    if (search.finished_validators.contains(validator.index) || requests_.contains({account, validator.index}))
-      continue;
+    if (search.finished_validators.contains(validator.index)) continue;
     Link* link = links_.find_ready_link(validator, reply_timeout);
     if (link == nullptr) continue;
+    const auto request = requests_.find({account, validator.index});
+    if (request != requests_.end() && request->second.link.lock().get() == link) continue;
     if (link->get_height() < search.last_height) {
       link->request_certified_status();
       continue;
@@ -62,8 +64,8 @@ void RefusalSearch::send_requests(const Key& key, Search& search, Duration reply
     const Height after = search.searched_heights.try_emplace(validator.index, search.first_after_height).first->second;
     link->log_in({&account, 1});
     link->send(protocol::UpdatesRequest{context_.accounts[account].id, after});
-    requests_[{account, validator.index}] = {expiry_height,
-                                             context_.get_now() + request_timeout_factor * reply_timeout};
+    requests_[{account, validator.index}] = {expiry_height, context_.get_now() + request_timeout_factor * reply_timeout,
+                                             link->weak_from_this()};
   }
 }
 
@@ -73,6 +75,7 @@ void RefusalSearch::on_updates_reply(const Link& link, AccountIndex account, con
   const protocol::ValidatorIndex validator = request->first.second;
   const auto found = searches_.find({account, request->second.expiry_height});
   // After a failure, the request's deadline paces the next one.
+  request->second.deadline = context_.get_now() + failure_retry_delay;
   if (!reply.failure) requests_.erase(request);
   if (found == searches_.end()) return;
   Search& search = found->second;

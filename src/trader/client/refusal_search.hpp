@@ -35,6 +35,7 @@ class RefusalSearch {
   struct Request {
     protocol::Height expiry_height;
     Instant deadline;
+    std::weak_ptr<Link> link;  // A link that replaces it never brings the reply.
   };
 
   bool has_ended(const Search& search) const;
