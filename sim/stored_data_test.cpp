@@ -86,6 +86,28 @@ TEST_F(StoredData, DepositConflictSurvivesARestart) {
   EXPECT_THAT(send_deposits(3, {}).conflicting_ids, testing::ElementsAre(1000));
 }
 
+TEST_F(StoredData, PricesAndDepositsContinueInAPartialPartition) {
+  start({.epoch_blocks = 10'000});
+  cluster->kill(get_host(1));
+  cluster->fabric.cut_link(0, 2);
+  cluster->fabric.cut_link(2, 0);
+  run_for(15s);
+  for (const HostId host : {0, 2, 3}) send_deposits(host, {make_deposit(1000, 1)});
+  const auto read_price_time_ms = [&] {
+    std::optional<uint64_t> time_ms;
+    get_host(3).validator->read_state(
+        [&](const execution::State* state) { time_ms = state->get_markets().at(0).status.oracle_time_ms; });
+    EXPECT_TRUE(wait_until([&] { return time_ms.has_value(); }));
+    return time_ms;
+  };
+  const auto price_time_ms = read_price_time_ms();
+  const Height height = get_status(3).finalized_height;
+  run_for(15s);
+  ASSERT_GT(get_status(3).finalized_height, height + 10);
+  EXPECT_GT(read_price_time_ms(), price_time_ms);
+  EXPECT_EQ(send_deposits(3, {}).queued_count, 0);
+}
+
 // The parameter is whether the sync ports are blocked.
 class SilentLegacyPeers : public StoredData, public testing::WithParamInterface<bool> {};
 

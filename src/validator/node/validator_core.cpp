@@ -16,6 +16,8 @@ constexpr Duration max_backlog_duration = 500ms;
 // After a start, peers have this long to report a later height.
 constexpr Duration peer_report_timeout = 2s;
 constexpr uint64_t max_current_lag_blocks = 64;
+// In a partial partition, blocks can be this far apart.
+constexpr Duration progress_timeout = 5s;
 
 namespace {
 
@@ -89,7 +91,7 @@ void ValidatorCore::on_tick(Instant due_time) {
   if (status_.state != previous.state || status_.finalized_height != previous.finalized_height)
     ingress_->post([status = get_chain_status()](ingress::Ingress& ingress) { ingress.set_status(status); });
   // A report makes this validator present, which gives a newcomer its voting stake.
-  if (status_.state == ChainState::live && consensus_->get_consensus().has_synced_record())
+  if (is_following_chain() && consensus_->get_consensus().has_synced_record())
     feeds_->on_tick(now, get_chain_time_ms());
   core_.post_after(tick_interval, [this, due_time = clock_.get_now() + tick_interval] { on_tick(due_time); });
 }
@@ -155,6 +157,10 @@ void ValidatorCore::update_status() {
   const std::lock_guard lock(status_mutex_);
   status_ = status;
   status_time_ = clock_.get_now();
+}
+
+bool ValidatorCore::is_following_chain() const {
+  return status_.state == ChainState::live || (progress_time_ && clock_.get_now() - *progress_time_ < progress_timeout);
 }
 
 void ValidatorCore::update_peers() {
@@ -330,7 +336,7 @@ void ValidatorCore::on_executed(const protocol::BlockPtr& block, const execution
     ingress.charge_block(result->header.height, result->activities);
     ingress.add_stream_gaps(result->header.height, result->stream_gaps);
   });
-  if (status_.state == ChainState::live) feeds_->on_block_executed();
+  if (is_following_chain()) feeds_->on_block_executed();
   if (result->public_result.is_epoch_start ||
       std::ranges::count(result->public_result.staking_events, protocol::StakingEventKind::descriptor_updated,
                          &protocol::StakingEvent::kind) > 0) {
@@ -345,6 +351,10 @@ void ValidatorCore::on_certified(const execution::BlockResultPtr& result,
   timeline_.finish_stage(header.height, Stage::certificate);
   timeline_.forget_through(header.height);
   update_status();
+  // A newcomer that reaches no quorum must not report, because that would give it voting stake.
+  const bool is_age_overstated = status_.state != ChainState::live && !status_.is_quorum_reachable &&
+                                 status_.is_state_current && status_.is_member && find_own_member()->stake.value > 0;
+  progress_time_ = is_age_overstated ? std::optional(clock_.get_now()) : std::nullopt;
   // One task sets both, so that no trader gets one block's age with another's result.
   ingress_->post([status = get_chain_status(), result, signatures = certificate.signatures](ingress::Ingress& ingress) {
     ingress.set_status(status);

@@ -87,6 +87,8 @@ class ValidatorCore final : public Validator, private ledger::Host {
   // Null if this validator is not in the newest known set.
   const protocol::ValidatorInfo* find_own_member() const;
   void update_status();
+  // Whether blocks would carry its reports and attestations. In a halt they would only fill its lane.
+  bool is_following_chain() const;
   ingress::ChainStatus get_chain_status() const { return {status_.state, status_.finalized_height, status_.age}; }
   api::BlockAge compute_certified_block_age(const ledger::LedgerStatus& ledger);
   uint64_t get_chain_time_ms() { return consensus_->get_consensus().get_chain_time_ms(clock_.get_now()); }
@@ -129,6 +131,8 @@ class ValidatorCore final : public Validator, private ledger::Host {
   size_t announced_epoch_count_ = 0;                // to the ingress
   protocol::Epoch certified_epoch_;
   transport::PeerPolicy peer_policy_;
+  // Of a result that was certified while this validator was caught up, but could not show a low age.
+  std::optional<Instant> progress_time_;
   Instant backlog_end_time_;  // of the orders that arrived during the latest stall
   std::map<protocol::PublicKey, protocol::PublicKey> requested_consensus_keys_;  // by the key in force
   // The peers of release 0.4.0 that are connected on each mesh.
