@@ -38,3 +38,5 @@ If the read failed or came too late, the command waited one block for deferred e
 A cancel is deferred as a whole, so an outcome with events is complete. One without is now never listed as empty in that case: the command
 exits with 3. `OrderEvents.OnlyAnOutcomeWithEventsIsCompleteWithoutAnEarlierSnapshot` covers the rule. The cost is exit code 3 for an account
 without orders whose read is late.
+
+That test fails without the rule. [C45](c45-empty-cancel-all-exits-3.md) replaced the exit code 3 with a null list.

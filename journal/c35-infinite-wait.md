@@ -8,6 +8,6 @@
 
 **Fix.** Timeouts are limited to 100 years.
 
-**Test.** `TraderTimeoutTest.TheLongestDurationWaits`. The tester's script showed the failure without the fix, and passes.
+**Test.** `TraderTimeoutTest.TheLongestDurationWaits`, which fails without the fix. The tester's script showed the failure without the fix, and passes.
 
 **Cost.** None.

@@ -28,7 +28,7 @@ resumed under the same set, which it must accept. Only a second source can tell 
 ## Tests
 
 `EndedEpochTest.ItsSetCannotCertifyAboveAResultOfTheNextEpoch`, `ItsSetCannotCertifyFarAboveTheProofOfTheNextEpoch`, which was the expected
-failure, and `StatementTest.CertifiedHeadersOutsideTheHistoryOfTheTipProveNoCompleteness`. Both tests of `sdk-ended-epoch.test.js` fail without the fix.
+failure, and `StatementTest.CertifiedHeadersOutsideTheHistoryOfTheTipProveNoCompleteness`, which fails without the proof against the tip. Both tests of `sdk-ended-epoch.test.js` fail without the fix.
 `EndedEpochTest.KnownIssueK28ItsSetIsTrustedWhileTheProofOfTheNextEpochIsWithheld` is expected to fail.
 
 ## Cost

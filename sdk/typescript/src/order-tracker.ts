@@ -40,6 +40,8 @@ export class OrderTracker {
   readonly stream = new ActionStream();
   /** The account may have been unregistered up to it, and no update links to its refusals of that time. */
   private unregisteredHeight: bigint | undefined;
+  /** The lowest at which an update shows the account registered. */
+  private registeredHeight: bigint | undefined;
   /** Of an order that would be dropped, were it not for such a refusal. */
   unsearchedExpiryHeight: bigint | undefined;
   // By order id, in the order of signing.
@@ -154,6 +156,7 @@ export class OrderTracker {
       this.addKnownUpdate(update.isRegistered ? update.height : update.previousHeight);
       return false;
     }
+    if (update.isRegistered) this.registeredHeight ??= update.height;
     if (update.previousHeight === 0n) this.unregisteredHeight = update.height;
     this.addOutcomes(update, timeMs);
     this.advanceTo(update.height);
@@ -190,7 +193,8 @@ export class OrderTracker {
       return;
     }
     if (height <= this.deliveredHeight) return;
-    if (mayBeUnregistered) this.unregisteredHeight = height;
+    const { registeredHeight = height } = this;
+    if (mayBeUnregistered) this.unregisteredHeight = height < registeredHeight ? height : registeredHeight;
     this.advanceTo(height);
   }
 

@@ -106,6 +106,16 @@ test("a drop needs a search for a refusal only if the order may have preceded th
   assert.equal(later.progress.state, "dropped");
 });
 
+test("C46: one validator's denial of a verified registration starts no search", () => {
+  const tracker = new OrderTracker(0n, () => {});
+  tracker.addUpdate({ height: 5n, previousHeight: 0n, isRegistered: true, events: [], outcomes: [] }, 0n);
+  const order = new Order(() => "");
+  const sequence = Number(tracker.stream.takePosition(false).sequence);
+  tracker.addOrder({ order, sequence, action: { commitment: Uint8Array.of(1) }, expiryHeight: 11n }, 0);
+  tracker.addDropProof(11n, 5n, true);
+  assert.equal(order.progress.state, "dropped");
+});
+
 test("an action expires no sooner than those that it awaits", () => {
   const { stream } = new OrderTracker(0n, () => {});
   const takeExpiryHeight = (height) => {

@@ -181,8 +181,8 @@ TEST_F(ClientTest, AnIdleClientsUpdateChecksAskOnlyAThirdOfStake) {
   chain.loop.run_for(2500ms);
   const size_t frame_count = chain.loop.frame_count;
   chain.loop.run_for(10s);
-  // Ten probes, and five checks with two requests to each of three validators.
-  EXPECT_LE(chain.loop.frame_count - frame_count, 2 * (10 + 5 * 2 * 3));
+  // Ten probes, and five checks with one request to the primary and two to each of two other validators.
+  EXPECT_LE(chain.loop.frame_count - frame_count, 2 * (10 + 5 * (1 + 2 * 2)));
 }
 
 TEST_F(ClientTest, KeepsItsHeightCurrentWhileOnlyOtherRepliesFlow) {

@@ -278,7 +278,7 @@ void Recovery::poll_drop_round(uint64_t request_id, DropRound& round, const std:
     for (const auto& account : request.accounts) accounts.push_back(*context_.find_account_index(account));
     link->log_in(accounts);
     link->send(std::move(request));
-    if (check_height_ > protocol::Height(0)) link->request_certified_status();
+    if (check_height_ > protocol::Height(0) && !links_.is_primary(*link)) link->request_certified_status();
   }
 }
 

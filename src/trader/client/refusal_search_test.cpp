@@ -49,6 +49,19 @@ TEST_F(RefusalSearchTest, DownloadsNothingForAnOrderThatFollowedTheRegistration)
   EXPECT_EQ(reply_count, 0);
 }
 
+TEST_F(RefusalSearchTest, OneValidatorsDenialOfAVerifiedRegistrationStartsNoSearch) {
+  is_pushed = chain.are_accounts_registered = true;
+  trader.submit(account);
+  ASSERT_TRUE(trader.wait_until_resolved());
+  size_t reply_count = 0;
+  intercept_messages<protocol::UpdatesReply>(chain, 4, [&](const auto& /*reply*/) { return ++reply_count > 0; });
+  chain.is_losing_batches = true;
+  trader.submit(account);
+  ASSERT_TRUE(trader.wait_until_resolved());
+  EXPECT_EQ(trader.dropped.size(), 1);
+  EXPECT_EQ(reply_count, 0);
+}
+
 TEST_F(RefusalSearchTest, EndsInADropIfNoValidatorHoldsTheBlocks) {
   chain.is_losing_batches = true;
   for (auto& validator : chain.validators) validator.has_history = false;

@@ -8,6 +8,7 @@ namespace tuvalo::client {
 constexpr size_t max_kept_update_count = 64;
 
 bool UpdateStream::accept(const protocol::ResultHeader& header, const protocol::AccountUpdate& update) {
+  if (update.is_registered) registered_height_ = std::min(registered_height_, update.height);
   if (update.previous_height == protocol::Height(0)) add_unregistered_height(update.height);
   if (update.height <= delivered_height_) return false;
   if (update.previous_height <= delivered_height_) {

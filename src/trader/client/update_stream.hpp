@@ -46,7 +46,7 @@ class UpdateStream {
 
   // The account may have been unregistered up to `height`, and no update links to its refusals of that time.
   void add_unregistered_height(protocol::Height height) {
-    unregistered_height_ = std::max(unregistered_height_, {height});
+    unregistered_height_ = std::max(unregistered_height_, {std::min(height, registered_height_)});
   }
   // Whether an order that left after `send_height` was final, with this expiry, may have had such a refusal.
   bool may_lack_refusal(protocol::Height send_height, protocol::Height expiry_height) const;
@@ -57,6 +57,7 @@ class UpdateStream {
   protocol::Height suspected_height_;
   std::optional<protocol::Height> skipped_height_;
   std::optional<protocol::Height> unregistered_height_;
+  protocol::Height registered_height_{UINT64_MAX};  // The lowest at which an update shows the account registered.
   std::map<protocol::Height, HeaderAndUpdate> kept_;
 };
 

@@ -5,7 +5,7 @@ namespace {
 
 using testing::IsEmpty;
 
-// Twenty clients of validator 0, without update checks, so that each status answers a probe.
+// Twenty clients of validator 0.
 struct SharedActivityTest : testing::Test {
   ScriptedChain chain{7};
   std::deque<TestClient> traders;
@@ -15,8 +15,7 @@ struct SharedActivityTest : testing::Test {
   SharedActivityTest() {
     const auto activity = std::make_shared<SharedActivity>();
     for (size_t index = 0; index < 20; ++index) {
-      accounts.push_back(traders.emplace_back(chain, index, nullptr, activity, PromisePath::automatic, std::nullopt)
-                             .add_account({make_test_key(index)}));
+      accounts.push_back(traders.emplace_back(chain, index, nullptr, activity).add_account({make_test_key(index)}));
     }
     intercept_messages<protocol::Status>(chain, 1, [this](protocol::Status&) { return ++status_count > 0; });
   }

@@ -12,6 +12,7 @@ class WitnessLinks {
       : context_(context), connector_(connector), leader_links_(leader_links), listener_(listener) {}
 
   bool uses_leader_links() const { return leader_links_.is_enabled(); }
+  bool is_primary(const Link& link) const { return &link == connector_.get_primary(); }
   // The ranked validators, the primary's first.
   std::vector<protocol::ValidatorInfo> get_targets();
   // Null unless the primary or a leader link to `validator` is ready.
