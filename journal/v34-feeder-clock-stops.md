@@ -8,4 +8,6 @@
 
 **Tests.** `PriceFreshnessTest.AfterASuspensionAPriceCountsFromItsNextChange`, which fails without the rule for gaps, and `SystemClock.IncludesTheTimeForWhichTheHostWasSuspended` for the clock. The tester's script passes. No real host was suspended.
 
+**Second fix.** A tester suspended the feeder between a reply and its check, which hid the gap. A read now counts from the start of its round. `PriceFreshnessTest.AReplyFromBeforeASuspensionDoesNotDateTheNextChange` fails without that.
+
 **Cost.** After such a gap, a live price waits for one more change.

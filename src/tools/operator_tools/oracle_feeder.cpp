@@ -182,6 +182,7 @@ Result<> OracleFeeder::refresh_markets() {
 
 Result<FeedRound> OracleFeeder::run_round() {
   TUVALO_TRY(refresh_markets());
+  freshness_.start_round();
   std::vector<std::future<Result<json::value>>> documents;
   documents.reserve(source_clients_.size());
   for (size_t i = 0; i < source_clients_.size(); ++i) {

@@ -111,7 +111,7 @@ Result<> PriceFreshness::check_price(const std::string& key, const json::value& 
     has_unsaved_changes_ = true;
   }
   change.is_loaded = false;
-  change.read_time = now;
+  change.read_time = round_start_time_;
   if (now - change.time > max_age) {
     next_save_time_ = {};
     return make_error("frozen: no change within max_unchanged_ms {}", max_age / 1ms);

@@ -16,6 +16,8 @@ class PriceFreshness {
   // A price that `state_file` does not date counts only with a recent timestamp, or once it has changed.
   PriceFreshness(launch::Path state_file, const Clock& clock);
 
+  // Call it before the sources are queried, because this process may be suspended between a reply and its check.
+  void start_round() { round_start_time_ = clock_.get_now(); }
   // Fails if the price named `key` is older than `max_age`. `time` is its timestamp or sequence number, or null.
   [[nodiscard]] Result<> check_price(const std::string& key, const boost::json::value& price,
                                      const boost::json::value* time, Duration max_age);
@@ -44,6 +46,7 @@ class PriceFreshness {
   bool has_unsaved_changes_ = false;
   bool is_change_awaited_ = false;
   Instant next_save_time_;
+  Instant round_start_time_;
 };
 
 }  // namespace tuvalo::operator_tools

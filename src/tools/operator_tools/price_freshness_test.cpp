@@ -12,7 +12,11 @@ class PriceFreshnessTest : public testing::Test, public Clock {
 
   Instant get_now() const override { return now; }
   uint64_t get_wall_time_ms() const override { return 0; }
-  bool is_fresh(int price) { return freshness.check_price("key", price, nullptr, 60s).has_value(); }
+  bool is_fresh(int price, Duration check_delay = {}) {
+    freshness.start_round();
+    now += check_delay;
+    return freshness.check_price("key", price, nullptr, 60s).has_value();
+  }
 
   Instant now{1h};
   launch::Path state_file = fmt::format("{}/price-freshness-{}", testing::TempDir(), getpid());
@@ -37,6 +41,14 @@ TEST_F(PriceFreshnessTest, AfterASuspensionAPriceCountsFromItsNextChange) {
   EXPECT_FALSE(is_fresh(2));
   EXPECT_TRUE(is_fresh(3));
   now += 1h;
+  EXPECT_FALSE(is_fresh(4));
+  EXPECT_TRUE(is_fresh(5));
+}
+
+TEST_F(PriceFreshnessTest, AReplyFromBeforeASuspensionDoesNotDateTheNextChange) {
+  std::ignore = is_fresh(1);
+  ASSERT_TRUE(is_fresh(2));
+  EXPECT_FALSE(is_fresh(3, 1h));
   EXPECT_FALSE(is_fresh(4));
   EXPECT_TRUE(is_fresh(5));
 }
