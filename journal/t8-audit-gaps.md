@@ -14,6 +14,9 @@ waiting switches and every limit of a block, in all protocol versions. It reads 
 
 **Tests.** `PlantedTrade.*` plants 14 violations, each beside its honest run, among them ties in the wrong order, which used to pass. `AuditTest.TurnThatIsPostponedInABacklogIsFound` plants one in the third
 block of a cascade. Also `OverdrawnFundOrBudgetIsFound`, `ChecksSeveralRunsOnOneChainAndSaysWhenAHistoryIsMissing`, a planted age that is 2 s too low and a `live` at 3 s.
-`RecomputesEveryFillOfCascadesThatExceedTheLimitsOfABlock` compares the auditor with the exchange. No test makes a devnet register out of order.
+`RecomputesEveryFillOfCascadesThatExceedTheLimitsOfABlock` compares the auditor with the exchange. `tests/audit/registration_order.test.js` fails a true history under a false order of
+registration. No test makes a devnet register out of order.
+
+A cascade of 10,000 traders on 21 validators passed the strict check, with 5,917 liquidation fills recomputed. It ran on two cores, with 250 ms blocks, 220 orders a second and no proofs.
 
 **Cost.** A check of a chain on which unrecorded clients changed a result fails, where it used to pass in part.

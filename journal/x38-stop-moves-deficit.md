@@ -9,6 +9,6 @@
 So that a stop causes no write-off, a bankrupt cross group's fill must repay as much of the deficit as the closed lots have lost.
 
 **Tests.** `Deficit.StopOfABankruptGroupFillsOnlyWithinItsBankruptcyPrice` and `RandomGaps.ChargeNoHolderMoreThanItsMarketMoved` failed before the change. `Promises.*` checks the bound after every block, and finds
-it broken under version 2. The tester's script passes.
+it broken under version 2. The tester's script passes. `StopLeavesNoDeficitBehindAPausedPosition` covers a further lead of that tester.
 
 **Cost.** The fund, or bad debt, bears what bystanders bore. Such a stop ends with `insufficient_margin`, and the liquidation closes its position.

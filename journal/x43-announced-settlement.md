@@ -5,9 +5,10 @@
 **Cause.** The market traded normally throughout the governance delay, although one side was certain to be bankrupt at its end.
 
 **Fix.** From version 3, a settlement with a price delists its market in the next block. That alone leaves positions that were opened at the first public vote, whose winning side could withdraw its
-profit before the settlement took it back. So a position in a delisted market has the reserve of a paused one.
+profit before the settlement took it back. Reserving profit in every delisted market was tried first, and a second tester showed that a loser could still withdraw the collateral for its loss. So the
+delisting carries the price, and each position reserves its loss from the mark to that price.
 
 **Tests.** `AnnouncedSettlement.*`, beside `Version2AnnouncedSettlement.LeavesItsMarketTrading`, and
-`Containment.ProfitInADelistedMarketStaysUntilThePositionCloses`, which shows the fault under version 2. The tester's script passes.
+`Deficit.LossAtAnAnnouncedSettlementPriceCannotBeWithdrawn`. Both testers' scripts pass.
 
-**Cost.** Such a market takes only closing orders without notice. Unrealized profit in any delisted market backs nothing.
+**Cost.** Such a market takes only closing orders without notice.

@@ -4,8 +4,13 @@
 
 **Cause.** Below two-thirds of maintenance margin the fund covers any fill within the band, and the chain cannot tell that two accounts have one owner.
 
-**Why it is open.** The vote only saves time. Of two opposite positions at the highest leverage, one falls below two-thirds of its margin after a move of 3.4% in either direction, and the same bid then collects the same
-payment. So checking orders against passed tiers, or withholding the fund just after a change, would not end it. An honest bidder and an honest trader give the chain the same inputs, and the
-exchange's rules require the fund to pay for them. No fix is possible within those rules, and none was built. The market's budget bounds the loss, and any better bid prevents it.
+**Failed attempts.** Both were built and run on a devnet, and neither is kept.
+
+- The new initial margin applies from the block after the vote passes. That refuses the tester's orders. Opened just before the vote, the same positions still take 9,092 USD. It also lets a risk change skip its delay.
+- For a solvent group, the fund pays no more per lot than the mark has recently moved. That stops both. But with no vote at all, a fall of 4% lets the same pair take 7,192 USD. It also deleverages honest
+  accounts that the rules want the fund to cover.
+
+So the vote only saves time. An honest bidder and an honest trader give the chain the same inputs as that last run, and the exchange's rules require the fund to pay for them. The market's budget bounds the
+loss, and any better bid prevents it.
 
 **Test.** `Deficit.KnownIssueX45FundPaysASecondAccountsBidOnAThinBook` is expected to fail.

@@ -127,7 +127,6 @@ TEST_P(Containment, KeptMarkIsDistrustedUntilAReportReplacesIt) {
   EXPECT_EQ(apply(trader, make_order(50, 10)), version == 2 ? "ok" : "stale_oracle");
   EXPECT_EQ(apply(trader, make_order(200, 100, other_market)), version == 2 ? "ok" : "insufficient_margin");
   EXPECT_EQ(describe(exchange.withdraw(trader, to_usd(1'001))), version == 2 ? "ok" : "stale_oracle");
-  ASSERT_TRUE(exchange.set_market_state(market, MarketState::trading));
   set_price(10);
   EXPECT_EQ(describe(exchange.withdraw(trader, to_usd(1'001))), "ok");
 }
@@ -187,15 +186,6 @@ TEST_P(Containment, CollateralOfAnUnpricedPositionBacksNoNewRisk) {
   EXPECT_EQ(apply(trader, make_order(1, 90, other_market)), "ok");
   ASSERT_TRUE(exchange.set_market_state(market, MarketState::paused));
   EXPECT_EQ(apply(trader, make_order(1, 90, other_market)), version == 2 ? "ok" : "stale_oracle");
-}
-
-TEST_P(Containment, ProfitInADelistedMarketStaysUntilThePositionCloses) {
-  trade(trader, maker, 50, 100);
-  ASSERT_TRUE(exchange.set_market_state(market, MarketState::delisted));
-  set_price(140);
-  EXPECT_EQ(describe(exchange.withdraw(trader, to_usd(1'001))), version == 2 ? "ok" : "insufficient_margin");
-  trade(maker, trader, 50, 140);
-  EXPECT_EQ(describe(exchange.withdraw(trader, to_usd(1'999))), "ok");
 }
 
 TEST_P(Containment, PausedPriceSetsNoFundingPayment) {

@@ -50,6 +50,57 @@ TEST_F(Deficit, StopOfABankruptGroupFillsOnlyWithinItsBankruptcyPrice) {
   EXPECT_EQ(exchange.get_bad_debt(), Money(0));
 }
 
+TEST_F(Deficit, StopLeavesNoDeficitBehindAPausedPosition) {
+  trade(loser, winner, 40, 100);
+  trade(loser, bystander, 60, 100, other_market);
+  ASSERT_EQ(apply(loser, make_stop(-40, 95)), "ok");
+  place(winner, 40, 66);
+  ASSERT_TRUE(exchange.set_market_state(other_market, MarketState::paused));
+  set_price(60);
+  advance_block();
+  EXPECT_EQ(get_view(loser).equity, Money(0));
+  EXPECT_EQ(exchange.get_bad_debt(), Money(0));
+}
+
+TEST_F(Deficit, GapAfterATruePauseTakesAtMostProfitFromAnotherMarket) {
+  trade(bystander, loser, 20, 100);
+  trade(loser, winner, 20, 100, other_market);
+  for (const MarketId id : {market, other_market}) set_price(id == market ? 110 : 140, id);
+  ASSERT_TRUE(exchange.withdraw(loser, to_usd(1'000)));
+  ASSERT_TRUE(exchange.set_market_state(other_market, MarketState::paused));
+  for (uint64_t block = 0; block < 2 * recent_period_blocks; ++block, advance_block()) set_price(110);
+  resume_at_true_price();
+  EXPECT_EQ(get_position(loser), 0);
+  EXPECT_GE(get_view(bystander).equity, to_usd(1'000));
+  EXPECT_EQ(exchange.get_bad_debt(), Money(0));
+}
+
+TEST_F(Deficit, WinnerOfAFallInAPausePaysForProfitThatWasWithdrawnBeforeIt) {
+  trade(loser, winner, 20, 100, other_market);
+  set_price(140, other_market);
+  ASSERT_TRUE(exchange.withdraw(loser, to_usd(1'500)));
+  ASSERT_TRUE(exchange.set_market_state(other_market, MarketState::paused));
+  advance_block();
+  resume_at_true_price();
+  EXPECT_EQ(get_view(winner).equity, to_usd(500));
+  EXPECT_EQ(exchange.get_bad_debt(), Money(0));
+}
+
+TEST_F(Deficit, LossAtAnAnnouncedSettlementPriceCannotBeWithdrawn) {
+  trade(loser, winner, 30, 100);
+  ASSERT_TRUE(exchange.set_market_state(market, MarketState::delisted, Price(80)));
+  for (const MarketState state : {MarketState::paused, MarketState::trading, MarketState::delisted})
+    ASSERT_TRUE(exchange.set_market_state(market, state));
+  exchange = decode<Exchange>(encode(exchange)).value();
+  for (const int64_t price : {120, 100}) {
+    set_price(price);
+    EXPECT_EQ(describe(exchange.withdraw(loser, to_usd(101))), "insufficient_margin");
+  }
+  EXPECT_EQ(describe(exchange.withdraw(loser, to_usd(100))), "ok");
+  ASSERT_TRUE(exchange.set_market_state(market, MarketState::trading));
+  EXPECT_EQ(describe(exchange.withdraw(loser, to_usd(600))), "ok");
+}
+
 TEST_F(Deficit, BankruptWinnerRealizesNoUnpaidProfit) {
   const AccountIndex pairs_trader = add_account(to_usd(1'800));
   trade(pairs_trader, winner, 90, 100);
@@ -73,6 +124,7 @@ TEST_F(Deficit, SettlementCorrectsAKeptMarkAsAResumptionDoes) {
 TEST_F(Deficit, LossThatClosedInAPauseIsWrittenOff) {
   hide_loss_behind_kept_mark();
   trade(loser, winner, 70, 117);
+  exchange = decode<Exchange>(encode(exchange)).value();
   resume_at_true_price();
   EXPECT_EQ(get_view(bystander).equity, to_usd(1'000));
 }

@@ -47,11 +47,14 @@ Wide compute_score(State& state, AccountIndex index, const Market& market) {
   return multiply(clamp_to(profit_ratio, -max_money, max_money), clamp_to(leverage, 0, max_money));
 }
 
-// Per lot, the recent loss of `position`, without profit that existed only at a mark which a pause kept.
-int64_t compute_recent_ticks(const Market& market, const Position& position) {
+// Per lot, the recent loss of `position`, without the profit at a kept mark that paid for another market's loss.
+int64_t compute_recent_ticks(const Market& market, AccountIndex account, const Position& position) {
   const RecentLoss loss = compute_recent_loss(market, position);
+  const auto entry = market.losses_in_pause.find(account);
+  const Wide hidden_loss =
+      entry == market.losses_in_pause.end() ? 0 : std::clamp<Wide>(entry->second, 0, loss.corrected);
   return static_cast<int64_t>(
-      divide_up(loss.compute_total() - loss.corrected, market.get_notional(1, position.get_lots())));
+      divide_up(loss.compute_total() - hidden_loss, market.get_notional(1, position.get_lots())));
 }
 
 class Deleverager {
@@ -65,7 +68,7 @@ class Deleverager {
         ranking_(market_.rankings[get_opposite(side_)]),
         bankruptcy_price_(bankruptcy_price),
         covered_ticks_(std::max<int64_t>(get_sign(side_) * (bankruptcy_price - market_.get_mark()), 0)),
-        recent_ticks_(compute_recent_ticks(market_, position)) {}
+        recent_ticks_(compute_recent_ticks(market_, account, position)) {}
 
   bool close_position() {
     limit_cover();

@@ -60,7 +60,8 @@ class Exchange {
   // The name, tick and lot cannot change. The market's insurance budget starts anew.
   [[nodiscard]] Result<> update_market(protocol::MarketId market, const protocol::MarketParameters& parameters);
   // Call it inside a block of version 2 or later. `settled` is final, and closes every position at `settlement_price`,
-  // or at the last mark if that is zero. The other states require a `settlement_price` of zero.
+  // or at the last mark if that is zero. From version 3, `delisted` may announce such a price. The other states require
+  // a `settlement_price` of zero.
   [[nodiscard]] Result<> set_market_state(protocol::MarketId market, protocol::MarketState market_state,
                                           protocol::Price settlement_price = {});
   // The error that set_market_state() would return.

@@ -49,7 +49,10 @@ class GroupValuation {
                                     other_loss_ + compute_recent_loss(market, position));
   }
 
-  Wide compute_unexplained_deficit() const { return -get_margins().equity - other_loss_.compute_total(); }
+  // `older_loss` went unpaid. A corrected mark, whose profit hid it, does not explain it.
+  Wide compute_unexplained_deficit(Wide older_loss) const {
+    return -get_margins().equity - other_loss_.compute_total() + std::min(older_loss, other_loss_.corrected);
+  }
 
  private:
   const State& state_;
@@ -88,22 +91,23 @@ void liquidate_on_book(State& state, AccountIndex account, Position& position, c
 
 void deleverage_group(State& state, AccountIndex index, std::span<Position*> group, GroupValuation& valuation) {
   const bool attributes_deficit = !state.is_before_version_3() && !group.front()->is_isolated();
-  const auto write_off_unexplained = [&](const Position& position) {
-    if (attributes_deficit && valuation.compute_unexplained_deficit() > 0)
-      write_off_amount(state, state.markets[position.market], index, valuation.compute_unexplained_deficit());
+  const auto write_off_unexplained = [&](const Position& position, Wide older_loss) {
+    const Wide deficit = valuation.compute_unexplained_deficit(older_loss);
+    if (attributes_deficit && deficit > 0) write_off_amount(state, state.markets[position.market], index, deficit);
   };
   for (Position* position : group) {
     if (position->size == 0 || !state.can_continue_liquidation() || !valuation.get_margins().needs_backstop()) continue;
     // Final settlement closes a solvent group's position at a better price.
     if (state.markets[position->market].is_settled() && valuation.get_margins().equity >= 0) continue;
+    const Wide older_loss = compute_recent_loss(state.markets[position->market], *position).older;
     bool is_paid = true;
     valuation.reduce_position(*position, [&] {
       is_paid = deleverage_position(state, index, *position, valuation.get_bankruptcy_price(*position));
     });
     // At once, so that no other position bears more than its recent loss, in this block or a later one.
-    if (!is_paid) write_off_unexplained(*position);
+    if (!is_paid) write_off_unexplained(*position, older_loss);
   }
-  if (std::ranges::none_of(group, &Position::get_lots)) write_off_unexplained(*group.front());
+  if (std::ranges::none_of(group, &Position::get_lots)) write_off_unexplained(*group.front(), 0);
 }
 
 // `group` holds the group's open positions that have a fresh mark.

@@ -32,7 +32,9 @@ inline Wide compute_daily_gain(const Market& market, const Position& position) {
 
 inline Wide compute_reserve(const Market& market, const Position& position) {
   if (position.size == 0) return 0;
-  const Wide reserve = market.shortfalls[position.get_side()].compute_reserve(position.get_lots());
+  Wide reserve = market.shortfalls[position.get_side()].compute_reserve(position.get_lots());
+  if (market.announced_price != 0)
+    reserve = std::max(reserve, market.get_notional(market.get_mark() - market.announced_price, position.size));
   if (!market.reserves_profit) return reserve;
   return std::max({reserve, compute_unrealized_pnl(market, position), compute_daily_gain(market, position)});
 }

@@ -3,6 +3,8 @@
 
 #include <absl/container/btree_set.h>
 
+#include <map>
+
 #include "exchange/account_set.hpp"
 #include "exchange/arithmetic.hpp"
 #include "exchange/limits.hpp"
@@ -96,6 +98,9 @@ struct Market {
   std::array<MarkRange, 2> daily_marks;   // Of the last two days with a report outside a pause, the later first.
   uint8_t correction_period_count = 0;    // For which `recent_marks` still hold a mark that a pause kept.
   bool has_kept_mark = false;             // From the end of a pause until the next report.
+  int64_t announced_price = 0;            // Of a settlement that waits, or zero.
+  // What each holder's cross group realized as losses in other markets during the last pause.
+  std::map<AccountIndex, Wide> losses_in_pause;
 
   // Derived from the accounts. `Side::buy` holds the longs.
   MarketId id = 0;
@@ -103,7 +108,7 @@ struct Market {
   BySide<AccountSet> holders;
   BySide<RankedAccountSet<std::greater<>>> review_index;
   BySide<Shortfall> shortfalls;  // See shortfall.hpp.
-  bool reserves_profit = false;  // Follows is_profit_uncertain().
+  bool reserves_profit = false;  // Follows is_mark_distrusted().
   bool holds_notional = false;   // Follows !is_fresh() from version 3.
 
   void derive_values();
@@ -117,8 +122,6 @@ struct Market {
   bool is_paused() const { return status.state == protocol::MarketState::paused; }
   // The mark that a pause kept may be the wrong price that caused it.
   bool is_mark_distrusted() const { return is_paused() || has_kept_mark; }
-  // A settlement may replace the mark of a delisted market.
-  bool is_profit_uncertain() const { return is_mark_distrusted() || status.state == protocol::MarketState::delisted; }
   bool is_settled() const { return status.state == protocol::MarketState::settled; }
   // Whether trigger orders fire and funding accrues.
   bool is_active(uint64_t time_ms) const { return is_fresh(time_ms) && !is_settled(); }

@@ -83,7 +83,7 @@ Result<> check_state_change(const State& state, const Market& market, MarketStat
   if (state.is_version_1()) return make_error("the state of market {} cannot change in protocol version 1", name);
   if (market.is_settled()) return make_error("market {} is already settled", name);
   if (settlement_price.value == 0) return {};
-  if (market_state != MarketState::settled) {
+  if (market_state != MarketState::settled && (market_state != MarketState::delisted || state.is_before_version_3())) {
     return make_error("settlement_price is {}, expected 0 for the state {}", settlement_price.value,
                       get_name(market_state));
   }
@@ -94,7 +94,12 @@ Result<> check_state_change(const State& state, const Market& market, MarketStat
 }
 
 void change_state(State& state, Market& market, MarketState market_state, Price settlement_price) {
-  if (settlement_price.value != 0) {
+  if (market_state == MarketState::paused && !market.is_mark_distrusted()) market.losses_in_pause.clear();
+  if (market_state == MarketState::settled || (market_state == MarketState::trading && !market.is_paused()))
+    market.announced_price = 0;
+  if (settlement_price.value != 0 && market_state == MarketState::delisted) {
+    market.announced_price = settlement_price.value;
+  } else if (settlement_price.value != 0) {
     market.has_kept_mark = market.is_mark_distrusted() && !state.is_before_version_3();
     const TradingResult result = set_mark(state, market, settlement_price);
     TUVALO_ASSERT(result);

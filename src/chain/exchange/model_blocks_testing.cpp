@@ -111,9 +111,8 @@ void Model::find_bankrupt_positions() {
   if (std::exchange(has_found_bankrupt_positions_, true) || version_ < 3) return;
   for (size_t market = 0; market < listings_.size(); ++market) {
     listings_[market].bankrupt_positions.clear();
-    listings_[market].reserves_profit = listings_[market].state == MarketState::paused ||
-                                        listings_[market].state == MarketState::delisted ||
-                                        listings_[market].awaits_report;
+    listings_[market].reserves_profit =
+        listings_[market].state == MarketState::paused || listings_[market].awaits_report;
     for (AccountIndex account = 0; account < traders_.size(); ++account) {
       const Integer& size = get_holding(account, market).size;
       if (size == 0 || get_equity(account, get_group(account, market)) >= 0) continue;
@@ -391,8 +390,9 @@ void Model::deleverage(AccountIndex account, MarketId market) {
       static_cast<int64_t>(std::min<Integer>(std::max<int64_t>(sign * (bankruptcy_price - mark), 0),
                                              get_available_fund(market) / get_value(market, 1, abs(size))));
   const auto loss = get_recent_loss(account, market);
-  const Integer recent_ticks =
-      round_up(is_corrected(market) ? loss[0] : loss[0] + loss[1], get_value(market, 1, abs(size)));
+  const Integer recent_ticks = round_up(
+      loss[0] + loss[1] - (is_corrected(market) ? std::min(loss[1], listings_[market].losses_in_pause[account]) : 0),
+      get_value(market, 1, abs(size)));
   bool is_unpaid = false;
   if (time_ms_ < listings_[market].rankings[-sign].first + 1'000)
     is_unpaid |= close_down_ranking(account, market, bankruptcy_price, covered_ticks, recent_ticks);
@@ -407,16 +407,19 @@ void Model::deleverage(AccountIndex account, MarketId market) {
   if (size == 0 && !is_unpaid) return;
   covered_ticks = 0;
   close_down_ranking(account, market, mark, covered_ticks, recent_ticks);
-  write_off_unexplained(account, market);
+  write_off_unexplained(account, market, loss[3]);
 }
 
-void Model::write_off_unexplained(AccountIndex account, MarketId market) {
+void Model::write_off_unexplained(AccountIndex account, MarketId market, const Integer& older_loss) {
   if (version_ < 3 || get_group(account, market)) return;
   Integer rest = -get_equity(account, Group());
+  Integer corrected;
   for (const MarketId other : list_markets(account, Group())) {
     const auto loss = get_recent_loss(account, other);
     rest -= loss[0] + loss[1] + loss[2];
+    if (is_corrected(other)) corrected += loss[1];
   }
+  rest += std::min(older_loss, corrected);
   if (rest > 0) write_off(account, market, traders_[account].cash, rest);
 }
 
@@ -443,7 +446,7 @@ void Model::liquidate(AccountIndex account, Group group) {
     if (is_settled(market) && get_equity(account, group) >= 0) continue;
     if (get_holding(account, market).size != 0 && needs_backstop(account, group)) deleverage(account, market);
   }
-  if (list_fresh_markets(account, group).empty()) write_off_unexplained(account, markets.front());
+  if (list_fresh_markets(account, group).empty()) write_off_unexplained(account, markets.front(), 0);
   traders_[account].groups_in_liquidation.erase(group);
   if (get_equity(account, group) < get_required_equity(account, group))
     traders_[account].groups_in_liquidation.insert(group);

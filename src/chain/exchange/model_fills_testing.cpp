@@ -137,7 +137,10 @@ Integer Model::get_deficit_reserve(AccountIndex account, MarketId market) const 
 Integer Model::get_reserve(AccountIndex account, MarketId market) const {
   const Integer& size = get_holding(account, market).size;
   const Integer profit = size.sign() * (get_notional(account, market) - get_holding(account, market).entry_notional);
-  return std::max(get_deficit_reserve(account, market),
+  const int64_t announced = listings_[market].announced_price;
+  const Integer settlement_loss =
+      announced == 0 ? Integer() : get_value(market, listings_[market].mark - announced, size);
+  return std::max(std::max(get_deficit_reserve(account, market), settlement_loss),
                   listings_[market].reserves_profit ? std::max(profit, get_daily_gain(account, market)) : Integer());
 }
 
@@ -250,6 +253,10 @@ void Model::book_fill(const Leg& leg, MarketId market, int64_t price, int64_t si
   }
   holding.entry_notional += get_value(market, price, size - closed);
   holding.size += leg.sign * size;
+  for (const MarketId other : list_markets(leg.account, get_group(leg.account, market))) {
+    if (version_ > 2 && profit < 0 && listings_[other].state == MarketState::paused)
+      listings_[other].losses_in_pause[leg.account] -= profit;
+  }
   (holding.is_isolated ? holding.margin : trader.cash) += profit - leg.fee;
   if (holding.is_isolated) {
     Integer moved;

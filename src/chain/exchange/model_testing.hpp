@@ -63,6 +63,8 @@ struct Listing {
   std::optional<uint64_t> correction_height;  // Of the first report after a pause.
   bool awaits_report = false;                 // Since the end of a pause.
   bool reserves_profit = false;
+  int64_t announced_price = 0;
+  std::map<AccountIndex, Integer> losses_in_pause;
   std::multimap<int, std::pair<Integer, Integer>> bankrupt_positions;      // Lots and deficit per lot, by their sign.
   std::map<int, std::pair<uint64_t, std::vector<AccountIndex>>> rankings;  // By the sign of the positions.
 };
@@ -203,7 +205,7 @@ class Model {
   void rank(MarketId market, int sign);
   Integer get_unpriced_notional(AccountIndex account) const;
   bool is_corrected(MarketId market) const;
-  void write_off_unexplained(AccountIndex account, MarketId market);
+  void write_off_unexplained(AccountIndex account, MarketId market, const Integer& older_loss);
   bool close_down_ranking(AccountIndex account, MarketId market, int64_t base_price, int64_t& covered_ticks,
                           const Integer& recent_ticks, bool uses_hedges = false);
   void deleverage(AccountIndex account, MarketId market);

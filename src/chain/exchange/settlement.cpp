@@ -47,6 +47,13 @@ bool store_position(Market& market, AccountIndex account, Account& owner, const 
   return has_ended;
 }
 
+void record_loss_in_pause(State& state, AccountIndex account, int64_t loss) {
+  for (const Position& position : state.accounts[account].positions) {
+    Market& market = state.markets[position.market];
+    if (position.size != 0 && !position.is_isolated() && market.is_paused()) market.losses_in_pause[account] += loss;
+  }
+}
+
 // Returns true if the position closed or reversed.
 bool settle_fill(State& state, Market& market, const TradeParty& party) {
   const FillTerms& terms = party.outcome.terms;
@@ -54,6 +61,8 @@ bool settle_fill(State& state, Market& market, const TradeParty& party) {
   Account& account = state.accounts[party.account];
   account.cash = after.cash;
   account.cross = after.cross;
+  if (after.cross.held > 0 && party.outcome.realized_pnl < 0 && !after.position.is_isolated())
+    record_loss_in_pause(state, party.account, -party.outcome.realized_pnl);
   if (party.type == protocol::FillType::liquidation) {
     transfer_to_insurance(state, market, terms.fee);
   } else {

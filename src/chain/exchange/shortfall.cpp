@@ -91,10 +91,10 @@ void compute_shortfalls(State& state) {
   if (!state.bankrupt_accounts.empty()) add_hedges(state, shortfalls);
   for (Market& market : state.markets) {
     if (market.shortfalls.values == shortfalls[market.id].values &&
-        market.reserves_profit == market.is_profit_uncertain() &&
+        market.reserves_profit == market.is_mark_distrusted() &&
         market.holds_notional != market.is_fresh(state.time_ms))
       continue;
-    market.reserves_profit = market.is_profit_uncertain();
+    market.reserves_profit = market.is_mark_distrusted();
     market.holds_notional = !market.is_fresh(state.time_ms);
     market.shortfalls = shortfalls[market.id];
     ++state.valuation_epoch;

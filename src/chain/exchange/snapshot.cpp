@@ -37,7 +37,8 @@ void encode_market(Encoder& encoder, const State& state, const Market& market) {
   }
   if (!state.is_version_1()) encoder.write(market.status.state, market.recent_marks);
   if (!state.is_before_version_3())
-    encoder.write(market.daily_marks, market.has_kept_mark, market.correction_period_count);
+    encoder.write(market.daily_marks, market.has_kept_mark, market.correction_period_count, market.announced_price,
+                  market.losses_in_pause);
 }
 
 // Calls `visit(account, position, list)` for each list of open orders whose order must be encoded.
@@ -202,12 +203,14 @@ class StateDecoder {
     for (DeleverageRanking& ranking : market.rankings.values) decode_ranking(ranking);
     if (!state_.is_version_1()) decoder_.read(market.status.state, market.recent_marks);
     if (!state_.is_before_version_3())
-      decoder_.read(market.daily_marks, market.has_kept_mark, market.correction_period_count);
+      decoder_.read(market.daily_marks, market.has_kept_mark, market.correction_period_count, market.announced_price,
+                    market.losses_in_pause);
     for (const auto& ranges : {market.recent_marks, market.daily_marks}) {
       for (const MarkRange& range : ranges) check(range.low > 0 && range.high >= 0, "a recent mark is negative");
     }
     const bool is_valid =
         state_.markets.size() < max_market_count && validate_market_parameters(market.parameters) &&
+        is_within(market.announced_price, 0, max_lot_value / market.parameters.tick_lot_value) &&
         is_within(market.get_mark(), 0, max_lot_value / market.parameters.tick_lot_value) &&
         market.status.oracle_time_ms <= state_.time_ms && is_within(market.funding_index, max_funding_index) &&
         is_within(market.funding_drift, 0, max_money) && is_within(market.premium_sum_ppb, max_stored_money) &&

@@ -108,8 +108,9 @@ void pass_proposal(OperatorState& state, const Proposal& proposal, const exchang
   }
   // Otherwise anyone could open positions that the announced price is certain to bankrupt.
   if (version >= keyed_proposal_version && change != nullptr && change->settlement_price != Price())
-    state.schedule.add_proposal({context.height + 1, SetMarketState{change->market, MarketState::delisted}}, exchange,
-                                version);
+    state.schedule.add_proposal(
+        {context.height + 1, SetMarketState{change->market, MarketState::delisted, change->settlement_price}}, exchange,
+        version);
   context.result.passed_proposals.push_back(std::move(passed));
 }
 

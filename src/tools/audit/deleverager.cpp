@@ -104,9 +104,11 @@ bool Deleverager::close_position(Account& account, MarketId id) {
   request.deficit_ticks = get_sign(request.side) * (model_.compute_bankruptcy_price(account, id) - market.mark);
   request.covered_ticks = std::max<int64_t>(request.deficit_ticks, 0);
   const auto loss = market.compute_recent_loss(position);
-  request.recent_ticks =
-      static_cast<int64_t>(divide_ceiling(loss[0] + (model_.height < market.correction_end_height ? 0 : loss[1]),
-                                          market.compute_notional(1, request.get_size())));
+  const bool has_hidden_loss =
+      model_.height < market.correction_end_height && market.losses_in_pause.contains(account.index);
+  const Int128 hidden_loss = has_hidden_loss ? std::min(loss[1], market.losses_in_pause.at(account.index)) : 0;
+  request.recent_ticks = static_cast<int64_t>(
+      divide_ceiling(loss[0] + loss[1] - hidden_loss, market.compute_notional(1, request.get_size())));
   limit_cover(request);
 
   Ranking& ranking = rankings_[{id, request.side}];

@@ -132,6 +132,12 @@ bool store_fill(ExchangeModel& model, Account& account, const PlannedFill& plann
   account.cash += planned.cash_change;
   account.margin = planned.exposure.margin;
   model.queue_review(account);
+  if (account.margin.held > 0 && fill.realized_pnl < 0 && !account.get_group(fill.market)) {
+    for (const auto& [id, other] : account.positions) {
+      if (other.size != 0 && !other.is_isolated && model.markets[id].state == MarketState::paused)
+        model.markets[id].losses_in_pause[account.index] -= fill.realized_pnl;
+    }
+  }
   Position& position = account.positions[fill.market];
   const Position old = std::exchange(position, planned.exposure.position);
   if (Int128{old.size} * position.size > 0) return false;
@@ -316,13 +322,16 @@ int64_t ExchangeModel::compute_bankruptcy_price(Account& account, MarketId id) c
   return static_cast<int64_t>(std::max<Int128>(position.size > 0 ? market.mark - distance : market.mark + distance, 1));
 }
 
-Int128 ExchangeModel::compute_unexplained_deficit(Account& account) const {
+Int128 ExchangeModel::compute_unexplained_deficit(Account& account, Int128 unpaid_older_loss) const {
   Int128 deficit = -get_margin(account).equity;
+  Int128 corrected_profit = 0;
   for (const auto& [id, position] : account.positions) {
     const auto loss = markets[id].compute_recent_loss(position);
-    if (!position.is_isolated) deficit -= loss[0] + loss[1] + loss[2];
+    if (position.is_isolated) continue;
+    deficit -= loss[0] + loss[1] + loss[2];
+    if (height < markets[id].correction_end_height) corrected_profit += loss[1];
   }
-  return deficit;
+  return deficit + std::min(unpaid_older_loss, corrected_profit);
 }
 
 void ExchangeModel::value_accounts() {
@@ -338,8 +347,7 @@ void ExchangeModel::value_accounts() {
 void ExchangeModel::update_deficits() {
   if (version < 3) return;
   for (Market& market : markets) {
-    const bool is_uncertain =
-        market.state == MarketState::paused || market.state == MarketState::delisted || market.awaits_report;
+    const bool is_uncertain = market.state == MarketState::paused || market.awaits_report;
     if (std::exchange(market.reserves_profit, is_uncertain) != is_uncertain) ++mark_version;
     if (std::exchange(market.holds_notional, !market.is_fresh(time_ms)) == market.is_fresh(time_ms)) ++mark_version;
   }

@@ -102,8 +102,9 @@ struct Market : MarketRisk {
   int64_t premium_count = 0;
   std::array<absl::btree_set<uint32_t>, 2> holders{};  // Of longs, then of shorts.
   std::array<absl::btree_set<std::pair<int64_t, uint32_t>, std::greater<>>, 2> review_levels{};  // With their accounts.
-  int64_t funding_drift = 0;         // Twice all funding per lot, in either direction.
-  Height correction_end_height = 0;  // From which `replaced_marks` hold no mark that a pause kept.
+  int64_t funding_drift = 0;                     // Twice all funding per lot, in either direction.
+  Height correction_end_height = 0;              // From which `replaced_marks` hold no mark that a pause kept.
+  std::map<uint32_t, Int128> losses_in_pause{};  // By holder: what it realized elsewhere during the last pause.
 
   // A position is reviewed once this is below its review level.
   int64_t get_review_level(Side side) const {
@@ -158,7 +159,7 @@ struct ExchangeModel {
   int64_t compute_bankruptcy_price(Account& account, MarketId id) const;
   // The recent losses that deleveraging can recover from the other positions of the group of `id`.
   Int128 compute_recoverable_loss(const Account& account, MarketId id) const;
-  Int128 compute_unexplained_deficit(Account& account) const;
+  Int128 compute_unexplained_deficit(Account& account, Int128 unpaid_older_loss) const;
   // Brings every account's margin up to date.
   void value_accounts();
   // Recomputes each market's `deficits` from all accounts.

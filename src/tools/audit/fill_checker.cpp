@@ -122,9 +122,14 @@ void FillChecker::apply_public_result(const PublishedResult& result) {
   for (const auto& [id, state, settlement_price] : result.public_result.market_states) {
     Market& market = model_.markets.at(id);
     market.awaits_report |= market.state == MarketState::paused && model_.version > 2;
-    if (settlement_price != 0) model_.set_mark(market, settlement_price);
+    if (state == MarketState::paused && !market.awaits_report) market.losses_in_pause.clear();
+    if (state == MarketState::settled || (state == MarketState::trading && market.state != MarketState::paused))
+      market.announced_price = 0;
+    if (settlement_price != 0 && state == MarketState::delisted) market.announced_price = settlement_price;
+    if (settlement_price != 0 && state == MarketState::settled) model_.set_mark(market, settlement_price);
     market.awaits_report &= state != MarketState::settled;
     market.state = state;
+    ++model_.mark_version;
     if (market.is_settled()) market.premium_sum_ppb = market.premium_count = 0;
   }
   for (const auto& [id, price] : result.public_result.oracle_prices) model_.set_mark(model_.markets.at(id), price);

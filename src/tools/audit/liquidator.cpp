@@ -51,8 +51,8 @@ void Liquidator::close_on_book(Account& account, MarketId id) {
 }
 
 void Liquidator::deleverage_group(Account& account, Group group, const std::vector<MarketId>& ids) {
-  const auto write_off_unexplained = [&](MarketId id) {
-    const auto deficit = static_cast<int64_t>(model_.compute_unexplained_deficit(account));
+  const auto write_off_unexplained = [&](MarketId id, Int128 older_loss) {
+    const auto deficit = static_cast<int64_t>(model_.compute_unexplained_deficit(account, older_loss));
     if (deficit > 0 && !group && model_.version > 2) model_.write_off_amount(account, id, deficit);
   };
   for (const MarketId id : ids) {
@@ -60,9 +60,10 @@ void Liquidator::deleverage_group(Account& account, Group group, const std::vect
     if (account.positions[id].size == 0 || !budget_.can_continue_turn(model_.version) || !margin.needs_backstop() ||
         (model_.markets[id].is_settled() && margin.equity >= 0))
       continue;
-    if (!deleverager_.close_position(account, id)) write_off_unexplained(id);
+    const Int128 older_loss = model_.markets[id].compute_recent_loss(account.positions[id])[3];
+    if (!deleverager_.close_position(account, id)) write_off_unexplained(id, older_loss);
   }
-  if (model_.list_fresh_markets(account, group).empty()) write_off_unexplained(ids.front());
+  if (model_.list_fresh_markets(account, group).empty()) write_off_unexplained(ids.front(), 0);
 }
 
 void Liquidator::liquidate_group(Account& account, Group group, bool is_resumed) {

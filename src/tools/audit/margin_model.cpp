@@ -119,6 +119,7 @@ std::array<Int128, 4> MarketRisk::compute_recent_loss(const Position& position) 
 Margin MarketRisk::compute_own_margin(const Position& position) const {
   const Int128 profit = compute_notional(mark, position.size) - position.cost;
   Int128 reserve = compute_deficit_reserve(position.size);
+  if (announced_price != 0) reserve = std::max(reserve, compute_notional(mark - announced_price, position.size));
   if (reserves_profit) reserve = std::max({reserve, profit, compute_daily_gain(position.size)});
   return {position.isolated_margin + compute_net_profit(position),
           compute_initial_margin(position.size, position.leverage), compute_maintenance_margin(position.size), reserve};

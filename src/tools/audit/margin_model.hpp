@@ -77,6 +77,7 @@ struct MarketRisk {
   bool awaits_report = false;  // Since the end of a pause.
   bool reserves_profit = false;
   bool holds_notional = false;
+  int64_t announced_price = 0;        // Of a settlement that waits.
   bool isolates_losses = false;       // From version 3, no fill moves a loss to another position.
   std::array<Deficit, 2> deficits{};  // Of the longs, then the shorts.
   // The lowest and highest replaced mark of each of the last two days with a report.

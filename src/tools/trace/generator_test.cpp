@@ -139,7 +139,7 @@ TEST(Generator, CascadeHasTheSameStateHashEverywhere) {
     return to_hex(report.state_hash);
   };
   EXPECT_EQ(compute_state_hash(2), "04252bf3fe9dd940091be0309b8f34801402ad9226eea010feb5861eb2cc1710");
-  EXPECT_EQ(compute_state_hash(3), "065082a343cf278dde4a5a1a58bcdc97f387eb5021ae39fde3f94788e8958755");
+  EXPECT_EQ(compute_state_hash(3), "e4a1597915ac092a1c177fce41ad81a2f376a2ea97ef5895772069205ed77480");
 }
 
 TEST(Generator, InvalidOptionsAreNamed) {
