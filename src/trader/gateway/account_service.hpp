@@ -74,6 +74,9 @@ class AccountService final : private client::Listener {
 
   const OrderStore& get_store() const { return store_; }
   const MarketsPtr& get_markets() const { return markets_; }
+  // Whether no read of the markets has succeeded for a few seconds. All marks then count as stale.
+  bool are_markets_outdated() const;
+  protocol::ProtocolVersion get_protocol_version() const { return verifier_->get_latest_committee()->get_version(); }
   client::ClientStatus get_status() const { return client_->get_status(); }
   // A ClientState's name, `synchronizing` or `unauthorized`.
   std::string_view get_state_name() const;
@@ -210,6 +213,7 @@ class AccountService final : private client::Listener {
   std::optional<UsedIdArchive> archive_;  // Present once it has a batch.
   MarketsPtr markets_;
   protocol::Height markets_height_;
+  Instant markets_read_time_;
   PendingSettings pending_settings_;
   RequestQueue requests_;
 

@@ -2,7 +2,14 @@
 
 namespace tuvalo::gateway {
 
+constexpr Duration max_markets_age = 5s;
+
+bool AccountService::are_markets_outdated() const {
+  return environment_.clock.get_now() - markets_read_time_ > max_markets_age;
+}
+
 void AccountService::refresh_markets() {
+  if (markets_ && are_markets_outdated()) markets_ = markets_->copy_with_stale_marks();
   if (get_status().state == client::ClientState::connecting || markets_read_.is_running()) return;
   markets_read_.add_reader([this](const ApiResult<>& read) {
     // The markets come first, since every update needs them.
@@ -20,6 +27,7 @@ void AccountService::start_markets_read(const CompletionHandler& on_read) {
       return on_read(make_api_error(ErrorCode::unavailable, "{}.", markets.error().message));
     }
     markets_ = std::move(*markets);
+    markets_read_time_ = environment_.clock.get_now();
     if (std::exchange(markets_height_, snapshot->height) != snapshot->height) environment_.on_markets(markets_);
     if (!is_holding_updates_) release_held_events();
     on_read({});

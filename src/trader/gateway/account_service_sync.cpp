@@ -223,7 +223,7 @@ void AccountService::finish_load(const Result<protocol::AccountSnapshot>& snapsh
 
 void AccountService::apply_snapshot(const protocol::AccountSnapshot& snapshot) {
   if (!store_.get_delivered_height()) apply(UpdatesMissed{snapshot.height, head_time_ms_});
-  apply(ProtocolVersionRead{verifier_->get_latest_committee()->get_info().get_version()});
+  apply(ProtocolVersionRead{get_protocol_version()});
   apply(UsedIdsLoaded{snapshot.used_id_runs});
   // Release 0.3.0, whose genesis states no version, started its counter up to 2^52 above min_order_id. Such an id
   // does not follow from the order's name, so only the journal can refuse that name.

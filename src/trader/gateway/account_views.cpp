@@ -14,7 +14,15 @@ std::string_view get_cause(const TradingEvent& event) {
   return std::holds_alternative<WriteOffEvent>(event) ? "INSURANCE_CLEAR" : "ORDER";
 }
 
-Money compute_available_balance(const AccountView& account) {
+// From version 3, a cross position without a fresh mark or in a delisted market holds collateral back from new orders.
+// Of the view's amounts, only `withdrawable` excludes that collateral.
+Money compute_available_balance(const AccountView& account, const Markets& markets, ProtocolVersion version) {
+  const auto holds_collateral = [&](const PositionView& position) {
+    const MarketStatus& status = markets.get_market(position.market).status;
+    return position.size != Size() && position.mode == MarginMode::cross &&
+           (status.is_mark_stale || status.state != MarketState::trading);
+  };
+  if (version >= 3 && std::ranges::any_of(account.positions, holds_collateral)) return account.withdrawable;
   return std::max(Money(0), account.cross_equity - account.initial_margin);
 }
 
@@ -195,7 +203,8 @@ json::object describe_income(const Income& income, const Market& market) {
           {"tradeId", income.trade_id != 0 ? std::to_string(income.trade_id) : ""}};
 }
 
-json::object describe_balance(const AccountView& account, const Markets& markets, uint64_t now_ms) {
+json::object describe_balance(const AccountView& account, const Markets& markets, protocol::ProtocolVersion version,
+                              uint64_t now_ms) {
   Money order_margin;
   for (const PositionView& position : account.positions) {
     order_margin += position.initial_margin - compute_position_margin(position, markets.get_market(position.market));
@@ -212,7 +221,7 @@ json::object describe_balance(const AccountView& account, const Markets& markets
           {"positionInitialMargin", format_money(compute_used_margin(account) - order_margin)},
           {"openOrderInitialMargin", format_money(order_margin)},
           {"maintMargin", format_money(account.maintenance_margin)},
-          {"availableBalance", format_money(compute_available_balance(account))},
+          {"availableBalance", format_money(compute_available_balance(account, markets, version))},
           {"maxWithdrawAmount", format_money(account.withdrawable)},
           {"marginAvailable", true},
           {"updateTime", now_ms}};
@@ -229,8 +238,9 @@ json::object describe_account_settings() {
           {"updateTime", 0}};
 }
 
-json::object describe_account(const AccountView& account, const Markets& markets, uint64_t now_ms) {
-  const json::object balance = describe_balance(account, markets, now_ms);
+json::object describe_account(const AccountView& account, const Markets& markets, protocol::ProtocolVersion version,
+                              uint64_t now_ms) {
+  const json::object balance = describe_balance(account, markets, version, now_ms);
   json::object object = describe_account_settings();
   // There is one asset, so each total is that asset's value.
   for (const std::string_view name :

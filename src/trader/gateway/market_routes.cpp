@@ -47,6 +47,20 @@ ApiResult<json::value> get_premium_index(const MarketQuery& query) {
                           [&](const Market& market) { return describe_premium_index(market, query.now_ms); });
 }
 
+// Binance clients do not read isMarkStale. In a halt, the last marks are still the chain's.
+Route make_premium_index_route() {
+  return {Access::open,
+          [route = make_market_route(get_premium_index)](Services& services, const Parameters& parameters,
+                                                         const Reply& reply) -> ApiResult<> {
+            if (services.account.are_markets_outdated() &&
+                services.account.get_status().state != client::ClientState::stalled) {
+              return make_api_error(ErrorCode::unavailable,
+                                    "The gateway reaches too few validators to read the current marks.");
+            }
+            return route.handler(services, parameters, reply);
+          }};
+}
+
 ApiResult<json::value> get_funding_info(const MarketQuery& query) {
   return describe_markets(query.markets, {}, describe_funding_info);
 }
@@ -116,7 +130,7 @@ void add_market_routes(Routes& routes) {
       {"GET /fapi/v1/ping", {Access::open, make_constant_handler(json::object())}},
       {"GET /fapi/v1/time", {Access::open, make_query_handler(get_time)}},
       {"GET /fapi/v1/exchangeInfo", make_market_route(get_exchange_info)},
-      {"GET /fapi/v1/premiumIndex", make_market_route(get_premium_index)},
+      {"GET /fapi/v1/premiumIndex", make_premium_index_route()},
       {"GET /fapi/v1/fundingInfo", make_market_route(get_funding_info)},
       {"GET /fapi/v1/fundingRate", make_market_route(list_funding_rates)},
       {"GET /fapi/v1/markPriceKlines", make_market_route(list_candles)},

@@ -64,4 +64,10 @@ ApiResult<const Market*> Markets::find_symbol(const Parameters& parameters) cons
   return parameters.find("symbol") ? require_symbol(parameters) : nullptr;
 }
 
+MarketsPtr Markets::copy_with_stale_marks() const {
+  auto copy = std::make_shared<Markets>(*this);
+  for (Market& market : copy->markets_) market.status.is_mark_stale = true;
+  return copy;
+}
+
 }  // namespace tuvalo::gateway

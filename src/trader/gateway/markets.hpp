@@ -18,6 +18,8 @@ class Markets {
                                                                      const Markets* known);
   [[nodiscard]] static Result<std::shared_ptr<const Markets>> create_from_genesis(const protocol::Genesis& genesis);
 
+  std::shared_ptr<const Markets> copy_with_stale_marks() const;
+
   const std::vector<Market>& get_all() const { return markets_; }
   bool has_market(protocol::MarketId id) const { return id < markets_.size(); }
   // A market that was listed since the last refresh gets a placeholder, in ticks and lots.
