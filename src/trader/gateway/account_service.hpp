@@ -76,6 +76,8 @@ class AccountService final : private client::Listener {
   const MarketsPtr& get_markets() const { return markets_; }
   // Whether no read of the markets has succeeded for a few seconds. All marks then count as stale.
   bool are_markets_outdated() const;
+  // Until then, get_markets() has only the markets of the genesis.
+  bool has_read_markets() const { return markets_read_time_.has_value(); }
   protocol::ProtocolVersion get_protocol_version() const { return verifier_->get_latest_committee()->get_version(); }
   client::ClientStatus get_status() const { return client_->get_status(); }
   // A ClientState's name, `synchronizing` or `unauthorized`.
@@ -213,7 +215,7 @@ class AccountService final : private client::Listener {
   std::optional<UsedIdArchive> archive_;  // Present once it has a batch.
   MarketsPtr markets_;
   protocol::Height markets_height_;
-  Instant markets_read_time_;
+  std::optional<Instant> markets_read_time_;
   PendingSettings pending_settings_;
   RequestQueue requests_;
 

@@ -5,15 +5,20 @@ namespace tuvalo::gateway {
 constexpr Duration max_markets_age = 5s;
 
 bool AccountService::are_markets_outdated() const {
-  return environment_.clock.get_now() - markets_read_time_ > max_markets_age;
+  return !markets_read_time_ || environment_.clock.get_now() - *markets_read_time_ > max_markets_age;
 }
 
 void AccountService::refresh_markets() {
   if (markets_ && are_markets_outdated()) markets_ = markets_->copy_with_stale_marks();
   if (get_status().state == client::ClientState::connecting || markets_read_.is_running()) return;
   markets_read_.add_reader([this](const ApiResult<>& read) {
+    // Without a read, the genesis gives the names and units with which the gateway can start and send cancels.
+    if (!read && !markets_) {
+      if (const auto markets = Markets::create_from_genesis(*verifier_->get_genesis()))
+        markets_ = (*markets)->copy_with_stale_marks();
+    }
     // The markets come first, since every update needs them.
-    if (read && !std::exchange(is_account_added_, true)) add_account();
+    if (markets_ && !std::exchange(is_account_added_, true)) add_account();
   });
 }
 

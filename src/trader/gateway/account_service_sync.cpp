@@ -130,7 +130,7 @@ bool AccountService::is_reloading() const {
 }
 
 bool AccountService::is_synchronized() const {
-  if (!first_synchronized_height_ || unauthorized_since_ || is_reloading()) return false;
+  if (!first_synchronized_height_ || !has_read_markets() || unauthorized_since_ || is_reloading()) return false;
   const client::ClientStatus status = get_status();
   if (status.state == client::ClientState::live) return has_all_updates();
   if (status.validator && !is_fetching_updates()) return true;
@@ -178,7 +178,7 @@ void AccountService::wait_for_lost_orders(CompletionHandler on_done) {
 void AccountService::check_readiness() {
   if (is_ready_ || !has_logged_in_ || has_failed_) return;
   const bool is_halted = store_.get_delivered_height() && get_status().state == client::ClientState::stalled;
-  if (!is_synchronized() && !is_halted && !has_unconfirmed_load_) return;
+  if (!is_synchronized() && !is_halted && !has_unconfirmed_load_ && has_read_markets()) return;
   if (const ApiResult<> checked = check_unused_names(); !checked) spdlog::warn("{}", checked.error().message);
   is_ready_ = true;
   environment_.on_ready();

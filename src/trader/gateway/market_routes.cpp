@@ -13,9 +13,14 @@ struct MarketQuery {
   uint64_t now_ms = 0;
 };
 
+tl::unexpected<ApiError> make_unread_markets_error() {
+  return make_api_error(ErrorCode::unavailable, "The gateway reaches too few validators to read the markets.");
+}
+
 // `answer` runs on the query runner, where it delays no order.
 Route make_market_route(ApiResult<json::value> (*answer)(const MarketQuery&), Access access = Access::open) {
-  return {access, [answer](Services& services, const Parameters& parameters, const Reply& reply) {
+  return {access, [answer](Services& services, const Parameters& parameters, const Reply& reply) -> ApiResult<> {
+            if (!services.account.has_read_markets()) return make_unread_markets_error();
             services.query_runner.post(
                 [=, &data = services.market_data, markets = services.account.get_markets(),
                  now_ms = services.account.get_time_ms()] { reply(answer({*markets, data, parameters, now_ms})); });
@@ -54,8 +59,7 @@ Route make_premium_index_route() {
                                                          const Reply& reply) -> ApiResult<> {
             if (services.account.are_markets_outdated() &&
                 services.account.get_status().state != client::ClientState::stalled) {
-              return make_api_error(ErrorCode::unavailable,
-                                    "The gateway reaches too few validators to read the current marks.");
+              return make_unread_markets_error();
             }
             return route.handler(services, parameters, reply);
           }};
