@@ -64,6 +64,8 @@ export class Session {
   stallHeight: bigint | undefined;
   /** The head covers every block that was final at the start, or over a third of stake has shown a halt. */
   isSynchronized = false;
+  /** The highest height of a logged-in link that has closed, which had announced every update up to it. */
+  linkLossHeight = 0n;
 
   private readonly abortController = new AbortController();
   private connectTimeoutCount = 0;
@@ -201,6 +203,7 @@ export class Session {
     }
     const cause = await link.closed;
     const servedMs = this.link === undefined ? 0 : performance.now() - this.connectedAtMs;
+    if (this.link !== undefined && link.height > this.linkLossHeight) this.linkLossHeight = link.height;
     if (this.link !== undefined) this.linkLossTimeMs = this.activeTimeMs;
     else if (cause instanceof TimeoutError) ++this.connectTimeoutCount;
     this.link = undefined;

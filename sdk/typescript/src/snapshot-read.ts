@@ -98,13 +98,13 @@ export class SnapshotRead<T extends { height: bigint }> {
   }
 
   private async collectVotes(): Promise<void> {
-    const { session, offsets, verifier } = this.context;
+    const { offsets, verifier } = this.context;
     const targets = this.chooseTargets();
     if (targets.length === 0) return;
     const startTimeMs = performance.now();
     const offsetsMs = targets.map(({ offsetMs }) => offsetMs);
     const minOffsetMs = Math.min(...offsetsMs);
-    const waitMs = session.scaleTimeout(hedgeDelayMs * 2 ** Math.min(this.roundCount++, maxBackoffExponent));
+    const waitMs = this.scaleDelay(hedgeDelayMs * 2 ** Math.min(this.roundCount++, maxBackoffExponent));
     let deadlineMs = startTimeMs + Math.max(...offsetsMs) - minOffsetMs + waitMs;
     const samples: HeightSample[] = [];
     const ended = new Promise<void>((resolve) => (this.endRound = resolve));
@@ -132,7 +132,7 @@ export class SnapshotRead<T extends { height: bigint }> {
    */
   private chooseTargets() {
     const { session, witnesses, offsets, lastConfirmers } = this.context;
-    const awaitsHandshakes = performance.now() - this.startTimeMs < 2 * session.scaleTimeout(hedgeDelayMs);
+    const awaitsHandshakes = performance.now() - this.startTimeMs < 2 * this.scaleDelay(hedgeDelayMs);
     let extraCount = 2 ** (this.roundCount + 1) - 2;
     const targets = [];
     const expected = new Set<number>();
@@ -289,11 +289,19 @@ export class SnapshotRead<T extends { height: bigint }> {
   }
 
   private hasLatestUpdate(height: bigint): boolean {
-    return this.query.subject === "markets" || height >= this.context.getUpdateHeight();
+    if (this.query.subject === "markets") return true;
+    const { link, linkLossHeight, head } = this.context.session;
+    return (link !== undefined || linkLossHeight >= head.height) && height >= this.context.getUpdateHeight();
   }
 
   private hasRecentPrices(height: bigint): boolean {
     return height + BigInt(maxExpiryBlocks) >= this.minHeight;
+  }
+
+  /** In a stall the session's backoff comes from silent validators, which a read must pass quickly. */
+  private scaleDelay(delayMs: number): number {
+    const { session } = this.context;
+    return session.isStalled ? delayMs + session.scaleTimeout(0) : session.scaleTimeout(delayMs);
   }
 
   private hasWaitedInStall(delayMs: number): boolean {

@@ -311,20 +311,22 @@ export class Trader extends EventEmitter<TraderEvents> {
     const stallDeadlineMs = performance.now() + Math.min(this.options.timeoutMs ?? Infinity, defaultTimeoutMs) / 2;
     const { session, tracker } = this.client;
     let read: SnapshotRead<T> | undefined;
-    const runRound = async (link: ValidatorLink) => {
+    const runRound = async (link?: ValidatorLink) => {
+      if (link === undefined && !session.isSynchronized && read === undefined) throw new Error(this.lastFailure);
       // In a halt, too few validators may be left to show it.
-      if (!session.isSynchronized && !(link.isStalled && performance.now() > stallDeadlineMs))
+      if (link !== undefined && !session.isSynchronized && !(link.isStalled && performance.now() > stallDeadlineMs))
         await this.retryWithNewStatus(link, "the validator has shown no new block");
       const minHeight = getMaxHeight(session.head.height, tracker.deliveredHeight, this.readContext.lastReadHeight);
       read ??= new SnapshotRead(this.readContext, query, minHeight);
       const answer = await read.runRound();
       if (answer !== undefined) return answer;
       if (read.isOverQuota) throw new Error("over_quota");
-      throw new Error(`more than a third of stake did not confirm an answer at height ${read.minHeight} or above`);
+      throw new Error(
+        `more than a third of stake did not confirm an answer at height ${read.minHeight} or above; ${this.describeStatus()}`,
+      );
     };
-    const result = await this.useLink(`reading the ${query.subject}`, runRound, () =>
-      Math.min(read?.transferMs ?? 0, maxReadExtensionMs),
-    );
+    const getExtensionMs = () => Math.min(read?.transferMs ?? 0, maxReadExtensionMs);
+    const result = await this.useLink(`reading the ${query.subject}`, runRound, getExtensionMs, runRound);
     if ("reason" in result) throw new Error(`cannot read the ${query.subject}: ${result.reason}`);
     return result.snapshot;
   }
@@ -336,11 +338,15 @@ export class Trader extends EventEmitter<TraderEvents> {
     throw new Error(cause);
   }
 
-  /** Calls `use` with the current link, and again after each failure, until `timeoutMs` has passed. */
+  /**
+   * Calls `use` with the current link, and again after each failure, until `timeoutMs` has passed. A stall can leave the
+   * session without a link for long, and `useInStall` then replaces `use`.
+   */
   private async useLink<T>(
     activity: string,
     use: (link: ValidatorLink) => Promise<T>,
     getExtensionMs = () => 0,
+    useInStall?: () => Promise<T>,
   ): Promise<T> {
     const timeoutMs = this.options.timeoutMs ?? defaultTimeoutMs;
     const deadlineMs = performance.now() + timeoutMs;
@@ -349,6 +355,7 @@ export class Trader extends EventEmitter<TraderEvents> {
       const { link } = this.client.session;
       try {
         if (link !== undefined) return await use(link);
+        if (useInStall !== undefined && this.client.session.isStalled) return await useInStall();
       } catch (error) {
         this.lastFailure = toError(error).message;
       }

@@ -151,3 +151,22 @@ test("C37: with one validator left, the last confirmed state is read unless the 
   });
   assert.ok((await read).height >= height);
 });
+
+test("C47: in a halt, a read needs no primary", async (context) => {
+  let isSilent = false;
+  let isWaiting = false;
+  const isSent = (frame) => {
+    if (!isSilent || decode(TraderMessage, frame).isSubscribed !== true) return true;
+    isWaiting = true;
+    return false;
+  };
+  const trader = await connectTrader(context, devnet, keys, {
+    openTransport: interceptMessages((message) => message, isSent),
+  });
+  const { balance } = await trader.readAccount();
+  await runInHalt(trader, async () => {
+    isSilent = true;
+    await waitUntil("the trader has left its primary", () => isWaiting);
+    assert.equal((await trader.readAccount()).balance, balance);
+  });
+});

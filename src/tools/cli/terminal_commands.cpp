@@ -105,6 +105,7 @@ void add_read_commands(Command& root) {
   set_report(root.add_command("positions", "Show a trader's positions"), "positions --devnet dev --trader 0",
              [](Session& session) -> Result<Report> {
                const protocol::AccountSnapshot snapshot = TUVALO_TRY(session.read_account_summary());
+               if (!snapshot.view.positions.empty()) TUVALO_TRY(session.read_markets());
                return terminal::describe_positions(snapshot, session.get_markets());
              });
   set_report(root.add_command("balance", "Show a trader's balance and margin, in USD"),
