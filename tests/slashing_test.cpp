@@ -80,6 +80,19 @@ TEST(SlashingTest, AProcessThatSendsTwoCommitVotesIsDetectedAndSlashed) {
   expect_double_voter_slashed<consensus::CommitVote>();
 }
 
+TEST(SlashingTest, EvidenceThatIsSubmittedInAHaltExitsWith3) {
+  const Cluster cluster;
+  const Epoch epoch = fetch_staking_view(cluster).epoch.epoch;
+  for (const char* index : {"1", "2"}) cluster.run_command("down", {"--validator", index});
+  const VoteStatement first{{epoch, Round(5), Hash{1}}};
+  const VoteStatement second{{epoch, Round(5), Hash{2}}};
+  const Evidence evidence =
+      Equivocation<VoteStatement>{3, first, sign_as(cluster, 3, first), second, sign_as(cluster, 3, second)};
+  Arguments arguments = make_submission(cluster, "submit", evidence);
+  arguments.back() = "2";
+  EXPECT_EQ(run_tuvalo(arguments).exit_code, 3);
+}
+
 // With `is_assembled`, the command gets the complete evidence in place of the pre-confirmation.
 void expect_broken_promise_slashed(bool is_assembled) {
   const Cluster cluster({"--validators", "5"});

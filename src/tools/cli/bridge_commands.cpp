@@ -94,6 +94,7 @@ void add_verify_command(Command& group) {
   command.add_option("--spent-dir", options.spent_directory, "Record the id here, and refuse one that is recorded");
   command.add_option("--epoch-dir", options.epoch_directory,
                      "Keep verified validator sets here, so that proofs can start from them");
+  command.footer = "Exits with 3 if it accepted the proof and recorded its id, but could not print it.";
   command.run = [&]() -> Result<> {
     const Genesis genesis = TUVALO_TRY(launch::read_genesis_file(options.genesis_file));
     const auto proof = TUVALO_TRY(read_encoded_file<WithdrawalProof>(options.proof_file, proof_file_magic));
@@ -106,8 +107,15 @@ void add_verify_command(Command& group) {
         return make_error("withdrawal {} is already used", marker.filename().string());
       // This fails too if another process has created the marker since.
       TUVALO_TRY(launch::create_text_file(marker, ""));
+      command.failure_exit_code = possible_effect_exit_code;
     }
     print_authorization(proof);
+    if (options.spent_directory && !std::cout.flush()) {
+      return make_error(
+          "withdrawal {} is accepted and recorded as used, but standard output cannot be written: verify it without "
+          "--spent-dir to print it",
+          to_hex(proof.authorization.id));
+    }
     return {};
   };
 }

@@ -28,10 +28,13 @@ Result<Evidence> read_broken_promise(ChainSession& session, const std::filesyste
 void set_submission(Command& command, std::string file_help, EvidenceReader read) {
   auto& path = command.create_state<std::filesystem::path>();
   command.add_option("file", path, std::move(file_help)).require();
-  command.run = [&path, &options = add_session_options(command), read]() -> Result<> {
+  command.footer = exit_code_help;
+  command.run = [&command, &path, &options = add_session_options(command), read]() -> Result<> {
     ChainSession session = TUVALO_TRY(options.open_session());
     const Evidence evidence = TUVALO_TRY(read(session, path));
-    const ValidatorIndex offender = TUVALO_TRY(session.submit_evidence(evidence));
+    Result<ValidatorIndex> submitted = session.submit_evidence(evidence);
+    if (session.may_have_effect()) command.failure_exit_code = possible_effect_exit_code;
+    const ValidatorIndex offender = TUVALO_TRY(submitted);
     std::cout << fmt::format("validator {} is slashed\n", offender);
     return {};
   };

@@ -20,7 +20,7 @@ constexpr auto max_block_age = 60s;
 struct StatementOptions {
   std::string url;
   Path state_file;
-  std::optional<protocol::Epoch> first_epoch;
+  protocol::Epoch first_epoch{1};
   statement::UpdateOptions update;
 };
 
@@ -41,13 +41,13 @@ Result<statement::Statement> fetch_statement(StatementOptions options, const cry
   storage::FileSystem& file_system = storage::get_posix_file_system();
   std::optional<statement::Statement> saved;
   if (!options.state_file.empty()) saved = TUVALO_TRY(statement::load_statement(file_system, options.state_file, key));
-  if (saved && options.first_epoch && options.first_epoch != saved->first_epoch) {
-    return make_error("the state file {} starts at epoch {}, not {}", options.state_file.string(), saved->first_epoch,
-                      *options.first_epoch);
+  if (saved && options.first_epoch != saved->first_epoch) {
+    return make_error(
+        "the state file {0} starts at epoch {1}, not {2}: pass --from-epoch {1}, or use another state file",
+        options.state_file.string(), saved->first_epoch, options.first_epoch);
   }
   const bool has_saved_state = saved.has_value();
-  statement::Statement current =
-      std::move(saved).value_or(statement::Statement{.first_epoch = options.first_epoch.value_or(protocol::Epoch(1))});
+  statement::Statement current = std::move(saved).value_or(statement::Statement{.first_epoch = options.first_epoch});
   const auto save_progress = [&]() -> Result<> {
     if (options.state_file.empty() || !current.genesis) return {};
     return statement::save_statement(file_system, options.state_file, key, current);
@@ -90,6 +90,8 @@ Result<> print_history(const HistoryOptions& options) {
   fmt::print(stderr, "Verified {} entries{} up to height {} (observer's age {} ms) of chain {}.\n",
              result.entries.size(), result.is_proven_complete ? ", proven complete," : "", result.height,
              observer.get_tip().age_ms, to_hex(result.genesis->compute_chain_id()));
+  if (result.first_epoch > protocol::Epoch(1))
+    fmt::print(stderr, "Entries before epoch {} are left out.\n", result.first_epoch);
   if (entries.size() < result.entries.size()) fmt::print(stderr, "{} of them lie in the date range.\n", entries.size());
   if (!result.is_proven_complete) {
     fmt::print(stderr, "Not proven complete: the observer could have withheld {}. --prove-complete rules that out.\n",

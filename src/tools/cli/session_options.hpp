@@ -7,6 +7,10 @@
 
 namespace tuvalo::cli {
 
+inline constexpr int possible_effect_exit_code = 3;
+inline constexpr std::string_view exit_code_help =
+    "Exits with 1 if the request has no effect, and with 3 if it may have one: run `tuvalo stake show` before a retry.";
+
 struct SessionOptions {
   std::string url;
   std::optional<protocol::ChainId> chain_id;

@@ -21,9 +21,6 @@ using operator_tools::ChainSession;
 constexpr uint64_t request_lifetime_blocks = 1'200;
 constexpr uint32_t default_vote_lifetime_blocks = 1'728'000;
 constexpr uint64_t max_current_age_ms = 3'000;
-constexpr int possible_effect_exit_code = 3;
-constexpr std::string_view exit_code_help =
-    "Exits with 1 if the request has no effect, and with 3 if it may have one: run `tuvalo stake show` before a retry.";
 
 struct RequestOptions {
   Path key_directory;
