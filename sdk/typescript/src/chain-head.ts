@@ -9,6 +9,7 @@ export const maxExpiryBlocks = 40;
 const unseenBlockMargin = 2;
 const expiryTimeMarginMs = 2000;
 export const stallAgeMs = 500;
+const maxLiveAgeMs = 3000;
 const maxResultLagMs = 1000;
 const maxClockDrift = 0.01;
 // While validators correct their clocks, block time runs up to 5% faster than real time.
@@ -55,6 +56,11 @@ export class ChainHead {
     // The monotonic clock stops while the host is suspended, and the wall clock does not.
     const suspensionMs = Math.max(Date.now() - nowMs - this.ageSample.clockOffsetMs, 0);
     return Math.ceil(Math.max(this.getShownAgeMs(nowMs), nowMs - finalAtMs) + suspensionMs);
+  }
+
+  /** Whether the head is too old for the state `live`, whatever the last status said. */
+  exceedsLiveAge(nowMs: number): boolean {
+    return (this.isAgeOverstated ? nowMs - this.verifiedAtMs + this.resultLagMs : this.getAgeMs(nowMs)) > maxLiveAgeMs;
   }
 
   addVerifiedHeader(header: ResultHeader, nowMs: number, isPushed: boolean): void {

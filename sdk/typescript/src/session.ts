@@ -108,6 +108,13 @@ export class Session {
     return this.link === undefined && this.activeTimeMs - this.linkLossTimeMs > stallAgeMs;
   }
 
+  /** The head is old or a status is overdue, however far the failover timeouts have backed off. It shows no halt. */
+  get isOutdated(): boolean {
+    if (this.connectedAtMs === 0) return false;
+    const maxSilenceMs = idleProbeDelayMs + stallAgeMs + 2 * this.roundTripMs;
+    return this.activeTimeMs - this.lastFrameTimeMs > maxSilenceMs || this.head.exceedsLiveAge(performance.now());
+  }
+
   /** False when the head is too old to derive an expiry from, as after a blocked event loop. */
   get canSign(): boolean {
     const canSend = this.link !== undefined || this.handler.usesDirectPath();

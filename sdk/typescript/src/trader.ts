@@ -179,7 +179,17 @@ export class Trader extends EventEmitter<TraderEvents> {
       await this.pool.startThreads();
       if (this.closeReason === undefined)
         void this.client.session.run(this.options.seeds, this.options.preferredValidator);
-      return await this.useLink("connecting", () => Promise.resolve(this));
+      const { verifier } = this.context;
+      const startTimeMs = performance.now();
+      let previousEpoch = 0;
+      let extensionMs = 0;
+      // Past epochs come in pages and restart the timeout. New ones come singly and without end, so they must not.
+      const updateExtensionMs = () => {
+        if (verifier.latestEpoch > previousEpoch + 1) extensionMs = performance.now() - startTimeMs;
+        previousEpoch = verifier.latestEpoch;
+        return extensionMs;
+      };
+      return await this.useLink("connecting", () => Promise.resolve(this), updateExtensionMs);
     } catch (error) {
       this.close(toError(error).message);
       throw error;
@@ -199,9 +209,9 @@ export class Trader extends EventEmitter<TraderEvents> {
   }
 
   getStatus(): TraderStatus {
-    const { head, link, validator, isStalled } = this.client.session;
+    const { head, link, validator, isStalled, isOutdated } = this.client.session;
     let state: TraderStatus["state"] = link === undefined ? "connecting" : "live";
-    if (isStalled) state = "stalled";
+    if (isStalled || isOutdated) state = "stalled";
     if (this.closeReason !== undefined) state = "closed";
     const [pendingUpdate] = this.pendingUpdates;
     return {

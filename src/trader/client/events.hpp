@@ -39,6 +39,7 @@ struct ClientStatus {
   protocol::Height height;                            // The highest verified.
   Duration age{};                                     // An upper bound on the time since that block became final.
   std::optional<protocol::ValidatorIndex> validator;  // Empty between connections.
+  bool is_status_overdue = false;  // The state is `stalled` by `age` alone: no validator has shown a stall.
 };
 
 // Called on the client's loop, never from inside a call to the client. A listener may call the client.

@@ -11,6 +11,9 @@ constexpr Duration connected_status_slack = 10s;
 constexpr Duration max_idle_probe_interval = 10s;
 constexpr Duration max_unprobed_order_age = 500ms;
 
+// Above this age the reported state is `stalled`, however far the failover timeouts have backed off.
+Duration get_max_live_age(const Timeouts& timeouts) { return timeouts.idle_probe_delay + 4 * timeouts.stall; }
+
 std::string_view describe_cause(MonitorAction action) {
   switch (action) {
     case MonitorAction::leave_unconfirmed:
@@ -128,6 +131,10 @@ void Session::poll() {
   } else {
     deadline = std::min(deadline, context_.get_now() + context_.options.timeouts.unresolved_probe_delay);
   }
+  if (state_ == ClientState::live) {
+    const Duration remaining = get_max_live_age(context_.options.timeouts) - get_status().age;
+    deadline = std::min(deadline, context_.get_now() + (remaining >= 0ms ? remaining + 1ms : stall_report_interval));
+  }
   set_timer(deadline);
 }
 
@@ -220,7 +227,7 @@ void Session::report_status() {
   }
 
   const ClientStatus status = get_status();
-  const bool is_repeat_due = state_ == ClientState::stalled && now - report_time_ >= stall_report_interval;
+  const bool is_repeat_due = status.state == ClientState::stalled && now - report_time_ >= stall_report_interval;
   if (status.state == reported_status_.state && status.validator == reported_status_.validator && !is_repeat_due)
     return;
   reported_status_ = status;
@@ -233,8 +240,13 @@ ClientStatus Session::get_status() const {
   // The monotonic clock stops while the host is suspended, and the wall clock does not.
   const Duration offset = context_.get_wall_clock_offset();
   const Duration suspension = offset - std::min(offset, sample_clock_offset_.value_or(offset));
-  return {state_, context_.head.get_height(), context_.head.get_age(context_.get_now()) + suspension,
-          primary != nullptr ? primary->get_validator() : std::nullopt};
+  const Instant now = context_.get_now();
+  const Timeouts& timeouts = context_.options.timeouts;
+  const Duration age = context_.head.get_age(now) + suspension;
+  const bool is_overdue = state_ == ClientState::live && age > get_max_live_age(timeouts) &&
+                          !context_.head.is_advancing(now, timeouts.stall);
+  return {is_overdue ? ClientState::stalled : state_, context_.head.get_height(), age,
+          primary != nullptr ? primary->get_validator() : std::nullopt, is_overdue};
 }
 
 std::optional<protocol::Height> Session::get_delivered_height(const protocol::AccountId& account) const {

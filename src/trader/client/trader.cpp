@@ -21,6 +21,13 @@ struct SharedStatus {
 // A longer wait would overflow its deadline.
 Duration limit_timeout(Duration timeout) { return std::min<Duration>(timeout, std::chrono::years(100)); }
 
+constexpr Duration epoch_poll_interval = 50ms;
+
+protocol::Epoch get_latest_epoch(const ChainVerifier& verifier) {
+  const protocol::CommitteePtr committee = verifier.get_latest_committee();
+  return committee ? committee->get_epoch() : protocol::Epoch();
+}
+
 std::string describe_stall(const ClientStatus& status) {
   if (status.state != ClientState::stalled) return "";
   return fmt::format("; the chain is stalled at height {}, with age {} ms", status.height, status.age / 1ms);
@@ -95,9 +102,19 @@ class ThreadedTrader final : public Trader, public Listener {
     }
     client_ =
         TUVALO_TRY(start_client(options.client, {loop_, runtime_.get_clock(), crypto::get_system_random(), *this}));
-    const auto deadline = std::chrono::steady_clock::now() + limit_timeout(options.connect_timeout);
+    const Duration timeout = limit_timeout(options.connect_timeout);
+    auto deadline = std::chrono::steady_clock::now() + timeout;
+    const std::future<void> synchronized = start_synchronization();
+    protocol::Epoch epoch = get_latest_epoch(*options.client.verifier);
+    bool is_synchronized = false;
+    while (!is_synchronized && std::chrono::steady_clock::now() < deadline) {
+      is_synchronized = synchronized.wait_for(std::min(timeout, epoch_poll_interval)) == std::future_status::ready;
+      // Past epochs come in pages and restart the timeout. New ones come singly and without end, so they must not.
+      const protocol::Epoch previous_epoch = std::exchange(epoch, get_latest_epoch(*options.client.verifier));
+      if (epoch > previous_epoch + 1) deadline = std::chrono::steady_clock::now() + timeout;
+    }
     // The login comes second, so that its validator has the block that authorized the key.
-    if (synchronize(options.connect_timeout)) {
+    if (is_synchronized) {
       account_id_ = TUVALO_TRY(
           call<Result<protocol::AccountId>>([&](const auto& done) { done(client_->add_account(options.account)); }));
     }
@@ -120,10 +137,7 @@ class ThreadedTrader final : public Trader, public Listener {
   }
 
   bool synchronize(Duration timeout) override {
-    const auto promise = std::make_shared<std::promise<void>>();
-    const std::future<void> future = promise->get_future();
-    loop_.post([this, promise] { client_->synchronize([promise] { promise->set_value(); }); });
-    return future.wait_for(limit_timeout(timeout)) == std::future_status::ready;
+    return start_synchronization().wait_for(limit_timeout(timeout)) == std::future_status::ready;
   }
 
   OrderHandle submit(const protocol::AccountOperation& operation, uint64_t expiry_blocks) override {
@@ -149,6 +163,13 @@ class ThreadedTrader final : public Trader, public Listener {
   }
 
  private:
+  std::future<void> start_synchronization() {
+    const auto promise = std::make_shared<std::promise<void>>();
+    std::future<void> future = promise->get_future();
+    loop_.post([this, promise] { client_->synchronize([promise] { promise->set_value(); }); });
+    return future;
+  }
+
   // Runs `body(done)` on the loop and waits for the value that it passes to `done`.
   template <class T, class Body>
   T call(const Body& body) {

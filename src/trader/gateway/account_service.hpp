@@ -79,7 +79,7 @@ class AccountService final : private client::Listener {
   // Until then, get_markets() has only the markets of the genesis.
   bool has_read_markets() const { return markets_read_time_.has_value(); }
   protocol::ProtocolVersion get_protocol_version() const { return verifier_->get_latest_committee()->get_version(); }
-  client::ClientStatus get_status() const { return client_->get_status(); }
+  client::ClientStatus get_status() const;
   // A ClientState's name, `synchronizing` or `unauthorized`.
   std::string_view get_state_name() const;
   uint64_t get_time_ms() const { return environment_.clock.get_wall_time_ms(); }

@@ -113,11 +113,19 @@ void AccountService::confirm_connection() {
   });
 }
 
+// An overdue status shows no halt, so requests wait for the connection to be confirmed, as they do on a live chain.
+client::ClientStatus AccountService::get_status() const {
+  client::ClientStatus status = client_->get_status();
+  if (status.is_status_overdue) status.state = client::ClientState::live;
+  return status;
+}
+
 // After a pause of the process, the client says `live` until it has asked its validator again.
 bool AccountService::was_paused() const { return environment_.clock.get_now() - synchronize_time_ > max_pause; }
 
 bool AccountService::has_all_updates() const {
-  return is_connection_confirmed_ && !was_paused() && !unauthorized_since_ && !is_fetching_updates();
+  return is_connection_confirmed_ && !was_paused() && !get_status().is_status_overdue && !unauthorized_since_ &&
+         !is_fetching_updates();
 }
 
 bool AccountService::is_fetching_updates() const {
