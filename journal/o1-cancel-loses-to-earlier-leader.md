@@ -37,6 +37,13 @@ The tester's script, with a cancel per millisecond of background load, in one ru
 | Direct | 2 lost | 0 |
 | Light | 1 lost | 0 |
 
+## Open: a rolling install
+
+An independent tester (a model) lost 17 of 222 cancels while two of four validators ran release 0.4.0, which names no open round. The SDKs take another validator's
+word for such a sender. A light client whose validator runs 0.4.0 has none, and keeps the bug until that validator is upgraded (`HeldPromises.KnownIssueO1*`).
+Holding its promises until the outcome would leave it without pre-confirmations, and was not built.
+Two runs of the tester's script then lost 8 and 10 cancels. In the second, one was a direct client's, within one block. That may be a tie of ranks, and was not traced.
+
 ## Tests
 
 `PriorityTest.HoldsUnderLoadWhileOneLeaderLacksTheOrders`, `EarlyPromiseTest.*`, `OpenRoundTest.*` and `sdk-held-promises.test.js`.

@@ -123,9 +123,8 @@ class DistantLeaderTest : public ClusterTest {
     for (Trader& trader : traders) trader.check_history();
   }
 
-  // To and from the validator, while it is the fifth leader.
-  size_t request_count = 0;
-  size_t promise_count = 0;
+  size_t request_count = 0;  // to the validator, while it is the fifth leader
+  size_t promise_count = 0;  // from any fifth leader
 
  private:
   static constexpr HostId leader = 6;
@@ -134,16 +133,18 @@ class DistantLeaderTest : public ClusterTest {
     if (const auto message = decode_peer_message(*frame, server_port)) {
       if (const auto* proposal = std::get_if<consensus::Proposal>(std::get_if<consensus::Message>(&*message)))
         proposed_round_ = std::max(proposed_round_, proposal->block->round);
+      has_timeout_ |= std::get_if<consensus::Timeout>(std::get_if<consensus::Message>(&*message)) != nullptr;
       const bool is_cut_off = sender == leader && cluster->scheduler.get_now() < cutoff_time_ - 40ms;
       if (is_cut_off && std::holds_alternative<lanes::Message>(*message)) return nullptr;
     }
     if (server_port != client_port || receiver < 34) return frame;
     auto message = decode<protocol::ValidatorMessage>(*frame).value();
-    // As an ingress, the validator also passes on the promises of other leaders.
-    if (const auto* reply = std::get_if<protocol::Preconfirmation>(&message); reply != nullptr && is_distant_) {
-      // The validator can learn that it is the fourth leader before a schedule says so.
+    // A leader becomes the fourth with a proposal, before a schedule says so. A failed round has the same effect.
+    const auto* reply = std::get_if<protocol::Preconfirmation>(&message);
+    if (reply != nullptr && proposed_round_ > protocol::Round()) {
       const protocol::Round round = reply->promise.promise.round;
-      promise_count += round.value % cluster->hosts.size() == leader && round > proposed_round_ + 4 ? 1 : 0;
+      const bool is_checked = !has_timeout_ || (is_distant_ && round.value % cluster->hosts.size() == leader);
+      promise_count += is_checked && round > proposed_round_ + 4 ? 1 : 0;
     }
     auto* schedule = std::get_if<protocol::LeaderSchedule>(&message);
     if (schedule == nullptr || schedule->slots.size() < 5) return frame;
@@ -171,6 +172,7 @@ class DistantLeaderTest : public ClusterTest {
   }
 
   bool is_distant_ = false;
+  bool has_timeout_ = false;
   protocol::Round proposed_round_;
   Instant cutoff_time_;
   std::map<HostId, Instant> lost_times_;

@@ -39,6 +39,14 @@ test("the promise of the open round replaces a held one", () => {
   assert.deepEqual(order.progress, makeAnswer(10n));
 });
 
+test("another validator releases the promise of a sender that names no round", () => {
+  const { tracker, order } = holdPromise();
+  tracker.addPromise(orderId, makeAnswer(12n), 3);
+  assert.equal(order.progress.state, "sent");
+  tracker.addOpenRound(0, { epoch: 1, round: 12n });
+  assert.deepEqual(order.progress, makeAnswer(12n));
+});
+
 test("a dropped order keeps its held promise as evidence", async () => {
   const { tracker, order } = holdPromise();
   tracker.addDropProof(8n, 0n);

@@ -3,8 +3,10 @@
 namespace tuvalo::client {
 
 bool HeldPromises::must_hold(protocol::ValidatorIndex sender, const Preconfirmed& promise) const {
-  const auto found = open_rounds_.find(sender);
-  return found != open_rounds_.end() && !found->second.has_reached(promise.message.promise.promise);
+  const auto has_reached = [&](const auto& entry) { return entry.second.has_reached(promise.message.promise.promise); };
+  if (const auto found = open_rounds_.find(sender); found != open_rounds_.end()) return !has_reached(*found);
+  // During a rolling install, a validator of release 0.4.0 names no round. Any other validator's word stands in.
+  return !open_rounds_.empty() && std::ranges::none_of(open_rounds_, has_reached);
 }
 
 std::vector<std::pair<OrderNumber, PreconfirmedPtr>> HeldPromises::release_promises(protocol::ValidatorIndex sender,
@@ -12,7 +14,8 @@ std::vector<std::pair<OrderNumber, PreconfirmedPtr>> HeldPromises::release_promi
   open_rounds_[sender] = round;
   std::vector<std::pair<OrderNumber, PreconfirmedPtr>> released;
   for (const auto& [key, promise] : promises_) {
-    if (key.second == sender && !must_hold(sender, *promise)) released.emplace_back(key.first, promise);
+    const bool is_released = !released.empty() && released.back().first == key.first;
+    if (!is_released && !must_hold(key.second, *promise)) released.emplace_back(key.first, promise);
   }
   for (const auto& [number, promise] : released) take_promise(number);
   return released;

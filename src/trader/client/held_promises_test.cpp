@@ -1,3 +1,7 @@
+#include "client/held_promises.hpp"
+
+#include <gtest/gtest-spi.h>
+
 #include "client/client_testing.hpp"
 
 namespace tuvalo::client {
@@ -59,6 +63,31 @@ TEST_P(EarlyPromiseTest, IsReportedAsEvidenceBeforeADrop) {
   ASSERT_TRUE(trader.wait_until_resolved());
   EXPECT_EQ(trader.dropped.size(), 1);
   EXPECT_EQ(trader.preconfirmed, trader.dropped);
+}
+
+TEST(HeldPromises, AnotherValidatorReleasesThoseOfSendersThatNameNoRound) {
+  const protocol::Epoch epoch(1);
+  const auto promise = std::make_shared<Preconfirmed>();
+  promise->message.promise.promise = {epoch, protocol::Round(11)};
+  HeldPromises held;
+  held.release_promises(0, {epoch, protocol::Round(10)});
+  EXPECT_TRUE(held.must_hold(1, *promise));
+  held.add_promise(7, 1, promise);
+  held.add_promise(7, 2, promise);
+  EXPECT_THAT(held.release_promises(0, {epoch, protocol::Round(11)}), testing::SizeIs(1));
+  EXPECT_TRUE(held.is_empty());
+}
+
+// Without set_open_slot(), the validators name no round, like those of release 0.4.0.
+TEST(HeldPromises, KnownIssueO1NoneIsHeldIfNoValidatorNamesARound) {
+  ScriptedChain chain{7};
+  TestClient trader{chain};
+  const protocol::AccountId account = trader.add_account({make_test_key(0)});
+  chain.is_halted = true;
+  chain.validators[chain.get_upcoming_leader(0)].ingress->set_reservation(std::nullopt);
+  trader.submit(account);
+  chain.loop.run_for(100ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(trader.preconfirmed.size(), 0) << "O1: an earlier round is open", "O1: ");
 }
 
 }  // namespace
