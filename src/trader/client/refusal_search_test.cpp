@@ -26,6 +26,33 @@ TEST_F(RefusalSearchTest, FindsAnOutcomeThatNoDropStatementNames) {
   EXPECT_EQ(trader.saved, trader.submitted);
 }
 
+// A request's timeout is 2 s of virtual time here, and up to 32 s after failovers.
+TEST_F(RefusalSearchTest, RepeatsARequestWhoseConnectionEndedBeforeItsTimeout) {
+  std::set<uint16_t> closed_ports;
+  chain.loop.filter_server_frame = [&](uint16_t port, Bytes& frame) {
+    const auto message = decode<protocol::ValidatorMessage>(frame).value();
+    if (std::holds_alternative<protocol::UpdatesReply>(message) && port != ScriptedChain::get_port(0) &&
+        closed_ports.insert(port).second) {
+      frame = encode(protocol::ValidatorMessage(protocol::Disconnect{protocol::DisconnectReason::catching_up, ""}));
+    }
+    return !std::holds_alternative<protocol::ProvenUpdates>(message);
+  };
+  trader.submit(account);
+  ASSERT_TRUE(chain.loop.run_until([&] { return !closed_ports.empty(); }));
+  chain.loop.run_for(1500ms);
+  EXPECT_EQ(trader.saved, trader.submitted);
+}
+
+TEST_F(RefusalSearchTest, RepeatsAFailedRequestBeforeItsTimeout) {
+  for (auto& validator : chain.validators) validator.is_busy = true;
+  trader.submit(account);
+  chain.loop.run_for(1500ms);
+  ASSERT_EQ(trader.client->get_unresolved_count(), 1);
+  for (auto& validator : chain.validators) validator.is_busy = false;
+  chain.loop.run_for(600ms);
+  EXPECT_EQ(trader.saved, trader.submitted);
+}
+
 TEST_F(RefusalSearchTest, FindsAnOutcomeBelowADeliveredUpdate) {
   trader.submit(account);
   chain.loop.run_for(120ms);
