@@ -14,3 +14,6 @@ ccxt gives as `undefined`. `forceOrders` lacked the outage's liquidations withou
 **Test.** `tests/gateway/gateway_outage.test.js`, the first two tests.
 
 **Cost.** A client whose decimal type has no NaN fails to parse such a row.
+
+**Without the fix.** Without the gate on pages, with null for `"NaN"`, and without the gate on `forceOrders`, the tests fail. The first test
+missed the first of these, because G32's gate gave the same code, so it checks the message too.

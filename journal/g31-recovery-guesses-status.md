@@ -21,3 +21,6 @@ the outage gives its fills, and no status".
 
 **Lists.** A later tester found that ccxt's `fetchClosedOrders` silently omitted such an order. A page that has one with fills
 gets -1007 until `acknowledgeOutage`. The test "a recovered trade of another client has its order" checks that.
+
+**Without the fix.** With the status guessed from the old size, `OutageTest.FillsDoNotShowHowARestingOrderEnded` and the query's test
+fail. Without the gate on lists, the last test fails.

@@ -15,3 +15,6 @@ client has its order".
 
 **Cost.** The checkpoint holds the chain's id runs of the last load. Such an order gets its `orderId` when it is recovered, so
 later than orders that followed it.
+
+**Without the fix.** If a trade adds no order, the first unit test and the process test fail. Without the gate on `allOrders`, no process
+test failed. The first test of that file now asks for such a page, and fails without the gate.

@@ -12,3 +12,5 @@ omit. An unknown id below a used one of its bit length gets -1007 as well.
 **Test.** `tests/gateway/gateway_outage.test.js`, "another client's order that began and ended in the outage is not denied".
 
 **Cost.** So does such an id that was never used.
+
+**Without the fix.** The test fails without the lookup, and without the rule for closed gaps.

@@ -13,3 +13,6 @@ the bug. The gateway does not show an order's slippage, so that is not compared.
 **Test.** `tests/web/ticket.test.js`, "a retry with other options says that the earlier order lacks them".
 
 **Cost.** None.
+
+**Without the fix.** The test fails if the options are not compared. With the fix, the tester's script shows "had arrived, and is not
+reduce-only. The order with your other options was not placed", which matches the chain, and still exits with 1.

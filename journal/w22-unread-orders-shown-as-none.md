@@ -9,3 +9,5 @@
 **Test.** `tests/web/ticket.test.js`, "orders that the page could not read are not shown as none".
 
 **Cost.** None.
+
+**Without the fix.** The test fails if the open orders count as read from the start. With the fix, the tester's script reports no such text.

@@ -65,6 +65,7 @@ test("without the statement, what the gateway missed is an error and never a gue
   for (const path of ["userTrades", "income", "allOrders", "forceOrders"])
     assert.equal((await paused.call("GET", `/fapi/v1/${path}`)).code, -1007);
   assert.match((await paused.call("GET", "/fapi/v1/allOrders", { symbol: "ETHUSDC" })).msg, /other clients placed/);
+  assert.match((await paused.call("GET", "/fapi/v1/allOrders", { symbol: "BTCUSDC" })).msg, /fills of order/);
   await waitUntil("the user stream has closed", () => stream.readyState === stream.CLOSED);
   await paused.call("POST", "/tuvalo/v1/acknowledgeOutage");
   assert.ok(Array.isArray(await callUntilAnswered(paused, "GET", "userTrades")));
