@@ -1,4 +1,4 @@
-# C37: no account could be read in a halt that left one validator ahead
+# C37 (partly open): no account could be read in a halt that left one validator ahead
 
 **Found by** an independent tester (a model).
 
@@ -31,5 +31,8 @@ A root over all accounts' views would have to be recomputed at every price chang
 
 **Tests.** `FaultyValidatorTest.AnAccountWhoseLastUpdateOnlyOneValidatorHasCertifiedIsReadInAHalt`, `AHaltWithOneValidatorLeftGivesTheLastConfirmedState`,
 `IngressTest.PassesOnNoForgedCertificate`, and "C37" in `sdk-reads.test.js`.
+
+`KnownIssueC37AFirstReadFailsInAHaltWithOneValidatorLeft` is expected to fail. The first two tests fail without the fix. On real processes, 24 of 24 commands in three such halts listed the last block's orders.
+In a fourth run, on three cores shared with 21 other validators, most timed out, which was not traced.
 
 **Cost.** Such a read takes 2 to 3 s. A client keeps 16 certificates, and its last answers about up to 256 accounts.

@@ -23,5 +23,6 @@ epoch or starts the first requested one, no note can precede it, and both reader
 More is impossible: only the blocks between the last entry and the checkpoint show that they hold no note, and the observer lacks them. Validators' drop statements need a login, which a viewer key cannot make.
 
 **Tests.** `StatementTest.AnObserverThatStartsWithAnEpochProvesThatAnAccountHasNoEntryInIt`, the test above, which expected the error, and "C38" in `sdk-statement.test.js`.
+The last runs both readers and fails without the fix. The first passes without it, because its chain starts an epoch right after the announcement; it guards against a false first epoch.
 
 **Cost.** One more endpoint and request.

@@ -29,4 +29,6 @@ Short snapshots are sent at once. Validators announce the messages with their `V
 
 **Tests.** `FaultyValidatorTest.ALargeAccountIsTransferredOnce`, which replaces the expected failure, the two that follow it, `IngressTest.GivesAHeldSnapshot...`, and "C40" in `sdk-reads.test.js`.
 
+The tester's script passes: each command takes about 4 s and downloads 0.5 MB.
+
 **Cost.** A round trip more for a snapshot of over 512 bytes, one frame per connection, and up to 64 MiB of encoded snapshots on a validator.

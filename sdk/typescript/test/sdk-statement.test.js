@@ -9,7 +9,7 @@ import { test } from "node:test";
 
 import { decode, encode, readStatement } from "@tuvalo/sdk";
 
-import { Devnet, waitUntil } from "../../../tests/harness/devnet.js";
+import { Devnet, runTuvalo, waitUntil } from "../../../tests/harness/devnet.js";
 import { IndexSummary, LookupReply } from "../dist/schema/statement.js";
 import { connectTrader, expiryBlocks, readKeys, submitUntilSaved } from "./support.js";
 
@@ -82,6 +82,7 @@ test("C38: an observer that starts with an epoch proves that an account has no e
     const body = request.method === "POST" ? Buffer.concat(await request.toArray()) : undefined;
     const upstream = await fetch(observers[0].http_url + request.url, { method: request.method, body });
     const bytes = new Uint8Array(await upstream.arrayBuffer());
+    response.writeHead(upstream.status, Object.fromEntries(upstream.headers));
     if (!request.url.startsWith("/v1/raw/index")) return response.end(bytes);
     return response.end(encode(IndexSummary, { ...decode(IndexSummary, bytes), firstHeight, firstEpoch: fromEpoch }));
   });
@@ -90,6 +91,12 @@ test("C38: an observer that starts with an epoch proves that an account has no e
   const options = { chainId, observerUrl: `http://127.0.0.1:${proxy.address().port}`, viewerKey, fromEpoch };
   for (const provesCompleteness of [false, true])
     assert.deepEqual((await readStatement({ ...options, provesCompleteness })).entries, []);
+  const keyFile = join(devnet.scratchDirectory, "viewer.key");
+  await writeFile(keyFile, await devnet.runCommand("viewer-key", "--trader", 0), { mode: 0o600 });
+  const command = ["history", "--viewer-key-file", keyFile, "--url", options.observerUrl, "--from-epoch", fromEpoch];
+  await runTuvalo(...command);
+  await runTuvalo(...command, "--prove-complete");
   ++firstHeight;
+  await assert.rejects(runTuvalo(...command), /cannot prove that no entry is missing/);
   await assert.rejects(readStatement(options), /has not proven that it holds epoch/);
 });

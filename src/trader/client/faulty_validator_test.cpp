@@ -1,4 +1,6 @@
 // The client's own validator, number 0, lies about the account or withholds its updates.
+#include <gtest/gtest-spi.h>
+
 #include "client/client_testing.hpp"
 
 namespace tuvalo::client {
@@ -153,6 +155,14 @@ TEST_P(FaultyValidatorTest, OneValidatorAloneGivesNeitherTheMarketsNorTheAccount
   const Result<AccountSnapshot> snapshot = read_account();
   ASSERT_FALSE(snapshot);
   EXPECT_THAT(snapshot.error().message, HasSubstr("more than a third of stake did not confirm"));
+}
+
+TEST_P(FaultyValidatorTest, KnownIssueC37AFirstReadFailsInAHaltWithOneValidatorLeft) {
+  silence_last_validators(GetParam() - 1);
+  chain.is_halted = true;
+  chain.loop.run_for(3s);
+  const Result<AccountSnapshot> snapshot = read_account();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(snapshot) << "C37: the account cannot be read in the halt", "C37: ");
 }
 
 TEST_P(FaultyValidatorTest, AHaltWithOneValidatorLeftGivesTheLastConfirmedState) {
