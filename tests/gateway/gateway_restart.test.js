@@ -152,11 +152,7 @@ async function retryAfterTheChainForgotTheId() {
     process.kill(gateway.pid, "SIGKILL");
     await devnet.waitForHeight((await devnet.getHeight()) + 5);
   }
-  await devnet.startValidators();
   gateway = await devnet.startGateway(2);
-  const retry = { ...ORDER, newClientOrderId: "forgotten", newOrderRespType: "RESULT" };
-  assert.equal((await callUntilAnswered(gateway, "POST", "order", retry)).code, -4116, "the observer runs again");
-  assert.equal(await getPositionLots(gateway), initialLots + 1);
   assert.equal(
     (await gateway.call("POST", "/fapi/v1/order", { ...ORDER, newOrderRespType: "RESULT" })).status,
     "FILLED",
@@ -167,6 +163,14 @@ async function retryAfterTheChainForgotTheId() {
   await gateway.call("POST", "/tuvalo/v1/acknowledgeOutage");
   assert.equal(await needsAcknowledgement(), false);
   assert.equal((await placeOrder(gateway, "after-the-outage", "RESULT")).status, "FILLED");
+
+  await devnet.startValidators();
+  await waitUntil("the statement has revealed the order", async () => {
+    return (await gateway.call("GET", "/fapi/v1/order", { origClientOrderId: "forgotten" })).data;
+  });
+  const retry = { ...ORDER, newClientOrderId: "forgotten", newOrderRespType: "RESULT" };
+  assert.equal((await callUntilAnswered(gateway, "POST", "order", retry)).code, -4116);
+  assert.equal(await getPositionLots(gateway), initialLots + 3);
 }
 
 describe("a killed gateway", () => {
