@@ -9,10 +9,10 @@
 **Fix.** Both SDKs ask their own validator first, and confirm its reply only if the markets' names or units differ from those of the genesis or of
 the last confirmed reply.
 
-**Test.** `FaultyValidatorTest.MarketsWithConfirmedUnitsAreReadFromOneValidator` fails without the fix. The tester's script failed before it.
+**Test.** `FaultyValidatorTest.MarketsWithConfirmedUnitsAreReadFromOneValidator` failed without the fix, and went with it. The tester's script failed before it.
 
 **Cost.** Prices, funding rates, fees and states in a read of the markets are one validator's word, as in release 0.4.0, and it can hide a later listing
-from a new client. That stays open, as `KnownIssueC39AForgedPriceIsReturned`. The marks in an account's read are confirmed. Once a market has been listed after the genesis, each command confirms the markets once.
+from a new client. That stayed open, as `KnownIssueC39AForgedPriceIsReturned`. The marks in an account's read are confirmed. Once a market has been listed after the genesis, each command confirms the markets once.
 
 ## Second attempt
 

@@ -13,7 +13,7 @@ without a bound.
 message, and was not attempted.
 
 **Test.** `SlowLinkTest.AReadEndsAlthoughRepliesThatNeverAgreeKeepArriving`, which was not run without the fix.
-`FaultyValidatorTest.KnownIssueC40AReadTransfersSeveralCopies` is expected to fail. The tester's script was not run again.
+`FaultyValidatorTest.KnownIssueC40AReadTransfersSeveralCopies` was expected to fail. The tester's script was not run again.
 
 **Cost.** A command that needs longer than `--timeout` for its read must be given a higher one.
 
