@@ -226,12 +226,8 @@ void LedgerService::on_block_reply(ValidatorIndex peer, BlockReply reply) {
   if (fetched) {
     ++context_.counters.fetched_block_count;
     ReadyBlock ready{std::move(fetched->block), std::move(fetched->certificate), peer};
-    // The highest final block is on the disk, and commits to the lower ones.
-    if (ready.block.block->height <= queue_.get_finalized_height()) {
-      add_ready_block(std::move(ready));
-    } else if (fork_detector_.add_block(*ready.block.block)) {
-      fetch_record_.add_block(std::move(ready));
-    }
+    // Also below the highest final block, whose hash cannot be compared with a shorter branch.
+    if (fork_detector_.add_block(*ready.block.block)) fetch_record_.add_block(std::move(ready));
   }
   schedule_advance();
 }

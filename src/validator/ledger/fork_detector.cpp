@@ -65,9 +65,10 @@ void ForkDetector::query_new_peers(Instant now) {
     if (is_contact_cleared(peer, contact, now) || now < contact.query_at || status == nullptr) continue;
     contact.query_at = now + contact_retry_interval;
     // Blocks whose results were not synced are known before they are certified again.
-    const Height initial_height = std::min(initial_height_, status->stored_height);
+    const std::vector<Height> known_heights =
+        chain_.get_check_heights(std::min(initial_height_, status->stored_height));
     const Height height = std::max(std::min(certified_height_, status->stored_height),
-                                   chain_.find_epoch(initial_height) ? initial_height : Height(0));
+                                   known_heights.empty() ? Height(0) : known_heights.back());
     if (height > Height(0)) {
       send_query(peer, height);
     } else {

@@ -1,5 +1,6 @@
 // Validator 3 finalizes one branch and its peers another. On every path it must stop, and keep its branch on its disk.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "ledger/cluster_testing.hpp"
@@ -208,7 +209,64 @@ TEST_P(PowerLossForkTest, AFetchedBlockIsComparedAfterTheRestart) {
   EXPECT_THAT(validator.fatal_error->message, HasSubstr("FORK at height 20"));
 }
 
+TEST_P(PowerLossForkTest, AFetchedBlockBelowTheHighestFinalOneIsComparedAfterTheRestart) {
+  cluster.run_to_height(fork_height.value + 40);
+  cluster.is_halted = true;
+  validator.chain = &cluster.chain;
+  validator.receive_block(cluster.chain.get_block(cluster.chain.get_height()));
+  cluster.filter_message = [](ValidatorIndex, ValidatorIndex, Message& message) {
+    const auto* request = std::get_if<BlockRequest>(&message);
+    const bool is_lost = request ? request->height > fork_height : std::holds_alternative<AncestorRequest>(message);
+    return is_lost ? std::nullopt : std::optional<Duration>(1ms);
+  };
+  ASSERT_TRUE(cluster.run_until([&] { return validator.ledger->get_status().executed_height == fork_height; }));
+  ASSERT_EQ(validator.get_counters().fetched_block_count, 1);
+  for (TestValidator& member : cluster.validators) member.kill();
+  validator.disk->lose_power(GetParam());
+  validator.chain = &branch;
+  validator.start();
+  validator.receive_block(branch.get_block(fork_height));
+  ASSERT_TRUE(cluster.run_until([&] { return validator.fatal_error.has_value(); }, 3s));
+  EXPECT_THAT(validator.fatal_error->message, HasSubstr("FORK at height 20"));
+}
+
+TEST_P(PowerLossForkTest, APeerWhoseHeightIsBetweenFetchedBlocksIsComparedAtTheLowerOne) {
+  cluster.run_to_height(branch_height.value);
+  cluster.is_halted = true;
+  validator.chain = &cluster.chain;
+  constexpr Height peer_height{fork_height.value + 1};
+  cluster.filter_message = [=](ValidatorIndex, ValidatorIndex, Message& message) {
+    const auto* request = std::get_if<BlockRequest>(&message);
+    const bool is_lost = request ? request->height == peer_height : std::holds_alternative<AncestorRequest>(message);
+    return is_lost ? std::nullopt : std::optional<Duration>(1ms);
+  };
+  ASSERT_TRUE(cluster.run_until([&] { return validator.ledger->get_status().executed_height == fork_height; }));
+  cluster.run_for(20ms);
+  ASSERT_GT(validator.get_counters().fetched_block_count, 1);
+  for (TestValidator& member : cluster.validators) member.kill();
+  validator.disk->lose_power(GetParam());
+  validator.start();
+  ASSERT_FALSE(validator.ledger->is_peer_cleared(0));
+  validator.ledger->on_message(0, PeerStatus{Epoch(0), peer_height, peer_height, peer_height, {}, false});
+  cluster.run_for(100ms);
+  validator.ledger->on_message(0, ForkCheckReply{fork_height, branch.make_certificate(fork_height, 3)});
+  ASSERT_TRUE(cluster.run_until([&] { return validator.fatal_error.has_value(); }, 3s));
+  EXPECT_THAT(validator.fatal_error->message, HasSubstr("FORK at height 20"));
+}
+
 INSTANTIATE_TEST_SUITE_P(ForkTest, PowerLossForkTest, testing::Range(0, 4));
+
+TEST_F(ForkTest, KnownIssueD32AFinalBlockWithoutAncestorsIsComparedWithAShorterBranch) {
+  cluster.run_to_height(fork_height.value + 1);
+  cluster.is_halted = true;
+  ASSERT_LT(cluster.chain.get_height() + 1, branch_height);
+  validator.chain = &cluster.chain;
+  validator.receive_block(branch.get_block(branch_height));
+  reconnect_without<>();
+  const bool has_stopped = cluster.run_until([&] { return validator.fatal_error.has_value(); }, 5s);
+  const bool has_joined = !has_stopped && validator.ledger->get_status().executed_height >= fork_height;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_joined) << "D32: the validator executed the other branch", "D32: ");
+}
 
 TEST(ForkCheck, ASilentPeerIsClearedOnlyIfItsAnswerCannotArrive) {
   for (const ProtocolVersion version : {2, 3}) {
