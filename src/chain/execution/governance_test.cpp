@@ -285,6 +285,25 @@ TEST_P(VoidVoteTest, ResumeRetractsVotesToDelistAndSettle) {
   expect_no_vote_from_version_3();
 }
 
+TEST_P(VoidVoteTest, APassedSettlementClosesEarlierVotesToResume) {
+  pass_state(MarketState::delisted);
+  ASSERT_EQ(get_state_after(30), MarketState::delisted);
+  const CastVote resume_vote{SetMarketState{0, MarketState::trading}};
+  for (const int voter : {0, 1, 2}) ASSERT_EQ(run_request(voter, resume_vote, 500), "ok");
+  pass_state(MarketState::settled);
+  expect_no_vote_from_version_3();
+  ASSERT_EQ(run_request(4, resume_vote), "ok");
+  EXPECT_EQ(get_state_after(30), MarketState::settled);
+}
+
+TEST_P(VoidVoteTest, ALateVoteToDelistRetractsAVoteToResume) {
+  pass_state(MarketState::delisted);
+  ASSERT_EQ(get_state_after(30), MarketState::delisted);
+  for (const MarketState state : {MarketState::trading, MarketState::delisted})
+    ASSERT_EQ(run_request(0, CastVote{SetMarketState{0, state}}), "ok");
+  expect_no_vote_from_version_3();
+}
+
 TEST_P(VoidVoteTest, SlashingRemovesTheOffendersVotes) {
   ASSERT_EQ(run_request(1, CastVote{SetMarketState{0, MarketState::settled}}), "ok");
   ASSERT_EQ(run_evidence(make_double_signature(1)), "ok");
@@ -310,6 +329,24 @@ TEST_F(GovernanceTest, AVoteToEndAPauseRetractsNoVoteToDelist) {
     ASSERT_EQ(run_request(4, CastVote{SetMarketState{0, MarketState::trading}}), "ok");
     EXPECT_EQ(get_view().open_proposals.at(0).vote_expiries.size(), vote_count);
   }
+}
+
+TEST_F(GovernanceTest, AVoteToCancelASettlementIsRetractedBySettleAndNotByDelist) {
+  pass_state(MarketState::delisted);
+  ASSERT_EQ(get_state_after(30), MarketState::delisted);
+  pass_state(MarketState::settled);
+  for (const MarketState state : {MarketState::trading, MarketState::delisted, MarketState::settled}) {
+    ASSERT_EQ(run_request(0, CastVote{SetMarketState{0, state}}), "ok");
+    EXPECT_EQ(get_view().open_proposals.empty(), state == MarketState::settled);
+  }
+}
+
+TEST_F(GovernanceTest, ADelistingKeepsVotesToEndAPause) {
+  pass_state(MarketState::paused);
+  ASSERT_EQ(run_request(4, CastVote{SetMarketState{0, MarketState::trading}}, 500), "ok");
+  pass_state(MarketState::delisted);
+  ASSERT_EQ(run_request(4, CastVote{SetMarketState{0, MarketState::delisted}}), "ok");
+  EXPECT_EQ(get_view().open_proposals.size(), 1);
 }
 
 TEST_F(GovernanceTest, UnbondingOutlastsARaisedEvidenceWindow) {

@@ -85,6 +85,22 @@ ScheduledProposal schedule_proposal(const Proposal& proposal, const StakingConte
   return {context.height + get_delay_blocks(proposal, context.parameters), proposal};
 }
 
+// The resumption whose earlier votes `proposal` replaces, if it is a delisting or settlement. A vote to end a pause
+// opposes neither, and a vote to cancel a settlement opposes no delisting.
+std::optional<Proposal> find_replaced_resumption(const ProposalSchedule& schedule, const Proposal& proposal,
+                                                 const exchange::Exchange& exchange) {
+  const auto* change = std::get_if<SetMarketState>(&proposal);
+  if (change == nullptr || schedule.is_paused(change->market, exchange)) return std::nullopt;
+  const auto is_settlement = [&](const ScheduledProposal& entry) {
+    const auto* other = std::get_if<SetMarketState>(&entry.proposal);
+    return other != nullptr && other->market == change->market && other->state == MarketState::settled;
+  };
+  if (change->state == MarketState::settled ||
+      (change->state == MarketState::delisted && std::ranges::none_of(schedule.get_entries(), is_settlement)))
+    return SetMarketState{change->market, MarketState::trading};
+  return std::nullopt;
+}
+
 void pass_proposal(OperatorState& state, const Proposal& proposal, const exchange::Exchange& exchange,
                    StakingContext& context) {
   const ProtocolVersion version = context.committee.get_version();
@@ -96,6 +112,8 @@ void pass_proposal(OperatorState& state, const Proposal& proposal, const exchang
     } else if (change->state == MarketState::trading && state.schedule.is_paused(change->market, exchange) &&
                (state.schedule.has_closure(change->market) || state.governance.has_open_closure(change->market))) {
       state.governance.expect_late_resume_votes(context.committee, change->market, context.height + late_vote_blocks);
+    } else if (const auto resumption = find_replaced_resumption(state.schedule, proposal, exchange)) {
+      state.governance.close_proposal(*resumption);
     }
   }
   if (version >= keyed_proposal_version) state.governance.close_older_rivals(proposal);
@@ -151,6 +169,9 @@ Result<> cast_vote(OperatorState& state, const Operator& voter, const Proposal& 
   const bool is_settlement = change != nullptr && change->state == MarketState::settled;
   if (is_late || (is_settlement && version >= keyed_proposal_version))
     state.governance.remove_rival_votes(*voter.index, proposal);
+  // A resumption is the only rival of a pause.
+  if (is_late && change != nullptr && find_replaced_resumption(state.schedule, proposal, exchange))
+    state.governance.remove_rival_votes(*voter.index, SetMarketState{change->market, MarketState::paused});
   if (has_passed) pass_proposal(state, proposal, exchange, context);
   return {};
 }

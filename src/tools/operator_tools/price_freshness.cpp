@@ -41,16 +41,20 @@ int64_t get_wall_time_ms() { return std::chrono::system_clock::now().time_since_
 // Takes RFC 3339 text, or Unix time in seconds, milliseconds, microseconds or nanoseconds.
 std::optional<milliseconds> compute_timestamp_age(const json::value& value) {
   const int64_t now_ms = get_wall_time_ms();
+  const int64_t max_time_ms = now_ms + 1h / 1ms;
   double number = value.is_number() ? value.to_number<double>() : 0;
   if (const json::string* text = value.if_string()) {
     absl::Time time;
-    if (absl::ParseTime(absl::RFC3339_full, std::string(*text), &time, nullptr))
-      return milliseconds(now_ms - std::clamp<int64_t>(absl::ToUnixMillis(time), 0, now_ms));
+    if (absl::ParseTime(absl::RFC3339_full, std::string(*text), &time, nullptr)) {
+      const int64_t time_ms = std::max<int64_t>(absl::ToUnixMillis(time), 0);
+      if (time_ms > max_time_ms) return std::nullopt;
+      return milliseconds(now_ms - time_ms);
+    }
     if (std::from_chars(text->begin(), text->end(), number).ptr != text->end()) return std::nullopt;
   }
   for (const double unit_ms : {1e3, 1.0, 1e-3, 1e-6}) {
     const double time_ms = number * unit_ms;
-    if (time_ms >= min_timestamp_ms && time_ms <= static_cast<double>(now_ms + 1h / 1ms))
+    if (time_ms >= min_timestamp_ms && time_ms <= static_cast<double>(max_time_ms))
       return milliseconds(now_ms - static_cast<int64_t>(time_ms));
   }
   return std::nullopt;
@@ -121,7 +125,8 @@ Result<> PriceFreshness::check_price(const std::string& key, const json::value& 
     is_change_awaited_ = is_change_awaited_ || *age > max_feed_delay;
     return make_error("frozen: its timestamp is older than max_unchanged_ms {}", max_age / 1ms);
   }
-  change.is_undated = change.is_undated && !age;
+  // A timestamp more than `max_age` ahead comes from a wrong clock, and does not date the price.
+  change.is_undated = change.is_undated && (!age || -*age > max_age);
   if (!change.is_undated) return {};
   if (!state_status_ && !change.is_observed) {
     return make_error("it may be frozen: it has not changed yet, and state_file is unusable: {}",

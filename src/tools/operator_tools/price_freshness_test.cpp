@@ -34,6 +34,17 @@ TEST_F(PriceFreshnessTest, AFirstPriceCountsFromItsFirstChangeUntilItFreezes) {
   EXPECT_FALSE(is_fresh(2));
 }
 
+TEST_F(PriceFreshnessTest, AFirstPriceWithAFutureTimestampCountsFromItsFirstChange) {
+  const int64_t now_seconds = std::chrono::system_clock::now().time_since_epoch() / 1s;
+  const std::vector<boost::json::value> timestamps{"2999-01-01T00:00:00Z", "infinite-future", now_seconds + 3'000};
+  for (size_t index = 0; index < timestamps.size(); ++index) {
+    const std::string key = std::to_string(index);
+    freshness.start_round();
+    EXPECT_FALSE(freshness.check_price(key, 1, &timestamps[index], 60s).has_value()) << "timestamp " << index;
+    EXPECT_TRUE(freshness.check_price(key, 2, &timestamps[index], 60s).has_value()) << "timestamp " << index;
+  }
+}
+
 TEST_F(PriceFreshnessTest, AfterASuspensionAPriceCountsFromItsNextChange) {
   std::ignore = is_fresh(1);
   ASSERT_TRUE(is_fresh(2));
