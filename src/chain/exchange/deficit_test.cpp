@@ -163,6 +163,33 @@ TEST_F(Deficit, StopOfAHedgeSpendsNoReserve) {
   EXPECT_EQ(exchange.get_bad_debt(), Money(0));
 }
 
+class AnnouncedReserve : public Deficit {
+ public:
+  // Returns the position that is left after a stop in `other_market` meets a bid 4% below the mark.
+  int64_t run_stop(Price announced_price) {
+    MarketParameters parameters = make_test_market("OTHER");
+    parameters.tiers = {{Money(0), 500, 250}};
+    EXPECT_TRUE(exchange.update_market(other_market, parameters));
+    trade(loser, winner, 30, 100);
+    trade(loser, bystander, 10, 100, other_market);
+    EXPECT_EQ(apply(loser, make_stop(-10, 95, other_market)), "ok");
+    place(bystander, 10, 90, other_market);
+    EXPECT_TRUE(exchange.set_market_state(market, MarketState::delisted, announced_price));
+    set_price(94, other_market);
+    advance_block();
+    return get_position(loser, other_market);
+  }
+};
+
+TEST_F(AnnouncedReserve, AllowsAStopThatLeavesInitialMargin) { EXPECT_EQ(run_stop(Price(90)), 0); }
+
+TEST_F(AnnouncedReserve, AllowsAStopThatLeavesMaintenanceMargin) { EXPECT_EQ(run_stop(Price(76)), 0); }
+
+TEST_F(AnnouncedReserve, KnownIssueX48CancelsAStopInAnotherMarket) {
+  const int64_t position = run_stop(Price(74));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(position, 0) << "X48: a solvent account's stop did not fill", "X48: ");
+}
+
 TEST_F(Deficit, KnownIssueX45FundPaysASecondAccountsBidOnAThinBook) {
   add_to_fund(to_usd(1'000));
   MarketParameters parameters = make_test_market();

@@ -99,7 +99,9 @@ Result<> Exchange::update_market(MarketId market, const protocol::MarketParamete
 }
 
 Result<> Exchange::set_market_state(MarketId market, protocol::MarketState market_state, Price settlement_price) {
-  TUVALO_TRY(check_market_state(market, market_state, settlement_price));
+  // A pause may announce a price as a delisting does, although check_market_state() refuses that for a vote.
+  const bool is_pause = market_state == protocol::MarketState::paused;
+  TUVALO_TRY(check_market_state(market, is_pause ? protocol::MarketState::delisted : market_state, settlement_price));
   change_state(*state_, state_->markets[market], market_state, settlement_price);
   return {};
 }

@@ -70,8 +70,10 @@ bool is_risk_acceptable(const Margins& before, const Margins& after) {
 bool is_margin_change_allowed(const Margins& before, const Margins& after) {
   // A reserve does not prevent a close that loses less than the maintenance margin that it releases.
   const bool is_safe_close = before.maintenance - after.maintenance > std::max<Wide>(before.equity - after.equity, 0);
+  const bool is_covered_close =
+      after.maintenance < before.maintenance && after.equity - after.reserve >= after.maintenance;
   return is_risk_acceptable(before, after) &&
-         (is_safe_close || is_risk_acceptable(before.deduct_reserve(), after.deduct_reserve()));
+         (is_safe_close || is_covered_close || is_risk_acceptable(before.deduct_reserve(), after.deduct_reserve()));
 }
 
 }  // namespace

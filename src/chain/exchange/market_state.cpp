@@ -95,9 +95,10 @@ Result<> check_state_change(const State& state, const Market& market, MarketStat
 
 void change_state(State& state, Market& market, MarketState market_state, Price settlement_price) {
   if (market_state == MarketState::paused && !market.is_mark_distrusted()) market.losses_in_pause.clear();
-  if (market_state == MarketState::settled || (market_state == MarketState::trading && !market.is_paused()))
+  if (market_state == MarketState::settled || market_state == market.status.state ||
+      (market_state == MarketState::trading && !market.is_paused()))
     market.announced_price = 0;
-  if (settlement_price.value != 0 && market_state == MarketState::delisted) {
+  if (settlement_price.value != 0 && market_state != MarketState::settled) {
     market.announced_price = settlement_price.value;
   } else if (settlement_price.value != 0) {
     market.has_kept_mark = market.is_mark_distrusted() && !state.is_before_version_3();

@@ -37,13 +37,13 @@ Refusal Model::set_oracle_price(MarketId market, int64_t price) {
 bool Model::set_market_state(MarketId market, MarketState state, int64_t price) {
   if (version_ == 1 || listings_[market].state == MarketState::settled) return false;
   const MarketState old_state = std::exchange(listings_[market].state, MarketState::trading);
-  const bool is_announced =
-      version_ > 2 && state == MarketState::delisted && !Model(*this).set_oracle_price(market, price);
+  const bool is_announced = version_ > 2 && (state == MarketState::delisted || state == MarketState::paused) &&
+                            !Model(*this).set_oracle_price(market, price);
   const bool is_valid =
       price == 0 || is_announced || (state == MarketState::settled && !set_oracle_price(market, price));
   listings_[market].state = is_valid ? state : old_state;
   if (!is_valid) return false;
-  if (is_announced || state == MarketState::settled ||
+  if (is_announced || state == old_state || state == MarketState::settled ||
       (state == MarketState::trading && old_state != MarketState::paused))
     listings_[market].announced_price = is_announced ? price : 0;
   if (state == MarketState::paused && old_state != state && !listings_[market].awaits_report)

@@ -317,6 +317,7 @@ bool Model::would_allow_fill(const Leg& leg, MarketId market, int64_t price, int
   return allows_change(get_equity(account, group), after.get_equity(account, group)) &&
          (get_maintenance(account, group) - maintenance >
               std::max<Integer>(get_equity(account, group) - after.get_equity(account, group), 0) ||
+          (maintenance < get_maintenance(account, group) && after.get_usable_equity(account, group) >= maintenance) ||
           allows_change(get_usable_equity(account, group), after.get_usable_equity(account, group)));
 }
 

@@ -31,6 +31,34 @@ TEST_F(AnnouncedSettlement, EndsNoPause) {
   EXPECT_EQ(get_state_after_vote(MarketState::trading), MarketState::delisted);
 }
 
+// The parameter is whether the market is paused before the first settlement passes.
+class SettlementReserve : public AnnouncedSettlement, public testing::WithParamInterface<bool> {};
+
+TEST_P(SettlementReserve, FollowsTheNewestSettlement) {
+  const auto seller = chain.add_trader(0);
+  const auto buyer = chain.add_trader(1);
+  chain.submit(seller, PlaceOrder{1, 0, Side::sell, test_price, Size(1)});
+  chain.submit(buyer, PlaceOrder{1, 0, Side::buy, test_price, Size(1)});
+  chain.run_block();
+  if (GetParam()) get_state_after_vote(MarketState::paused);
+  const auto get_withdrawable = [&] { return chain.state.get_account_view(seller.get_account_id())->withdrawable; };
+  const auto pass_settlement = [&](int64_t price_multiplier) {
+    pass_proposal(SetMarketState{0, MarketState::settled, Price(test_price.value * price_multiplier)});
+    chain.state = decode<State>(encode(chain.state)).value();
+    chain.run_block();
+    EXPECT_EQ(chain.state.get_markets().at(0).status.state, GetParam() ? MarketState::paused : MarketState::delisted);
+  };
+  const Money unreserved = get_withdrawable();
+  pass_settlement(4);
+  EXPECT_LT(get_withdrawable(), unreserved);
+  pass_settlement(0);
+  EXPECT_EQ(get_withdrawable(), unreserved);
+  get_state_after_vote(MarketState::trading);
+  EXPECT_GE(get_withdrawable(), unreserved);
+}
+
+INSTANTIATE_TEST_SUITE_P(Paused, SettlementReserve, testing::Bool());
+
 TEST_F(Version2AnnouncedSettlement, LeavesItsMarketTrading) {
   EXPECT_EQ(get_state_after_vote(MarketState::settled), MarketState::trading);
 }

@@ -3,6 +3,8 @@
 #include "execution/parameter_changes.hpp"
 #include "util/overloaded.hpp"
 
+#include "execution/settlement_price.hpp"
+
 namespace tuvalo::execution {
 
 using namespace protocol;
@@ -50,8 +52,11 @@ Result<> check_proposal(const Staking& staking, const exchange::Exchange& exchan
       Overloaded{[&](const AdmitValidator& admission) { return staking.check_admission(admission.operator_key); },
                  [&](const ChainParameters& parameters) { return validate_parameters(parameters); },
                  [&](const UpgradeProtocol& upgrade) { return check_upgrade(upgrade, version); },
-                 [&](const SetMarketState& change) {
-                   return exchange.check_market_state(change.market, change.state, change.settlement_price);
+                 [&](const SetMarketState& change) -> Result<> {
+                   TUVALO_TRY(exchange.check_market_state(change.market, change.state, change.settlement_price));
+                   if (change.state == MarketState::settled || change.settlement_price == Price()) return {};
+                   return make_error("settlement_price is {}, expected 0 for the state {}",
+                                     change.settlement_price.value, get_name(change.state));
                  },
                  [](const ChangeParameters&) { return Result<>(); },
                  [&](const ChangeMarket& change) {
@@ -119,16 +124,26 @@ void pass_proposal(OperatorState& state, const Proposal& proposal, const exchang
   if (version >= keyed_proposal_version) state.governance.close_older_rivals(proposal);
   state.governance.close_proposal(proposal);
   ScheduledProposal passed = schedule_proposal(proposal, context);
+  const bool changes_announced_price = version >= keyed_proposal_version && change != nullptr &&
+                                       change->state == MarketState::settled &&
+                                       (change->settlement_price != Price() ||
+                                        find_settlement_price(state.schedule.get_entries(), change->market) != Price());
   if (const auto* admission = std::get_if<AdmitValidator>(&proposal)) {
     state.staking.admit(admission->operator_key, context);
   } else {
     state.schedule.add_proposal(passed, exchange, version);
   }
-  // Otherwise anyone could open positions that the announced price is certain to bankrupt.
-  if (version >= keyed_proposal_version && change != nullptr && change->settlement_price != Price())
-    state.schedule.add_proposal(
-        {context.height + 1, SetMarketState{change->market, MarketState::delisted, change->settlement_price}}, exchange,
-        version);
+  if (changes_announced_price) {
+    const auto announce_price = [&](MarketState market_state) {
+      state.schedule.add_proposal(
+          {context.height + 1, SetMarketState{change->market, market_state, change->settlement_price}}, exchange,
+          version);
+    };
+    // The delisting waits for the end of a pause, but the reserve must not.
+    if (state.schedule.is_paused(change->market, exchange)) announce_price(MarketState::paused);
+    // Otherwise anyone could open positions that the announced price is certain to bankrupt.
+    announce_price(MarketState::delisted);
+  }
   context.result.passed_proposals.push_back(std::move(passed));
 }
 

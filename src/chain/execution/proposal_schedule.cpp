@@ -2,6 +2,8 @@
 
 #include "execution/parameter_changes.hpp"
 
+#include "execution/settlement_price.hpp"
+
 namespace tuvalo::execution {
 
 using namespace protocol;
@@ -147,6 +149,8 @@ void ProposalSchedule::add_state_change(Height effective_height, const SetMarket
     std::erase_if(entries_, [&](const auto& entry) { return sets_state(entry, market, state); });
   };
   if (change.state == MarketState::paused) {
+    // A repeated pause only announces a settlement price, and suspends nothing.
+    if (is_paused(market, exchange)) return entries_.push_back({effective_height, change});
     if (is_scheduled(MarketState::settled)) suspended_settlements.insert(market);
     // The delisting applies again when the pause ends.
     if (exchange.get_market_status(market).state == MarketState::delisted && !is_scheduled(MarketState::trading)) {
@@ -207,6 +211,12 @@ std::vector<Proposal> ProposalSchedule::take_due_proposals(Height height, const 
   std::vector<Proposal> due;
   due.reserve(due_indexes.size());
   for (const size_t index : due_indexes) due.push_back(take_entry(entries_, index - due.size()));
+  // A settlement may have passed, or replaced another, since a delisting was scheduled.
+  for (Proposal& proposal : due) {
+    auto* change = std::get_if<SetMarketState>(&proposal);
+    if (version >= keyed_proposal_version && change != nullptr && change->state == MarketState::delisted)
+      change->settlement_price = find_settlement_price(entries_, change->market);
+  }
   // A closure follows the resumption that it has waited for.
   std::ranges::stable_partition(due, std::not_fn(is_closure));
   return due;

@@ -123,9 +123,10 @@ void FillChecker::apply_public_result(const PublishedResult& result) {
     Market& market = model_.markets.at(id);
     market.awaits_report |= market.state == MarketState::paused && model_.version > 2;
     if (state == MarketState::paused && !market.awaits_report) market.losses_in_pause.clear();
-    if (state == MarketState::settled || (state == MarketState::trading && market.state != MarketState::paused))
+    if (state == MarketState::settled || state == market.state ||
+        (state == MarketState::trading && market.state != MarketState::paused))
       market.announced_price = 0;
-    if (settlement_price != 0 && state == MarketState::delisted) market.announced_price = settlement_price;
+    if (settlement_price != 0 && state != MarketState::settled) market.announced_price = settlement_price;
     if (settlement_price != 0 && state == MarketState::settled) model_.set_mark(market, settlement_price);
     market.awaits_report &= state != MarketState::settled;
     market.state = state;

@@ -43,8 +43,8 @@ class RandomChain : public ExchangeChain {
   void change_market_state() {
     const auto market = static_cast<MarketId>(draw(1, market_count - 1));
     const auto state = static_cast<protocol::MarketState>(draw(0, 8) == 0 ? 3 : std::max<int64_t>(draw(-2, 2), 0));
-    const bool is_announced =
-        state == protocol::MarketState::delisted && result_.block.get_version() > 2 && market == 1;
+    const bool is_announced = state != protocol::MarketState::trading && result_.block.get_version() > 2 &&
+                              market == 1 && prices_[market] % 4 != 0;
     const protocol::Price price(state == protocol::MarketState::settled || is_announced ? prices_[market] + 100 : 0);
     if (exchange_.set_market_state(market, state, price))
       result_.public_result.market_states.push_back({market, static_cast<MarketState>(state), price.value});

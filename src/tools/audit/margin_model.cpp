@@ -64,6 +64,7 @@ bool Margin::allows_change(const Margin& after) const {
   };
   return allows_equity(equity, after.equity) &&
          (maintenance - after.maintenance > std::max<Int128>(equity - after.equity, 0) ||
+          (after.maintenance < maintenance && after.equity - after.reserve >= after.maintenance) ||
           allows_equity(equity - reserve, after.equity - after.reserve));
 }
 
