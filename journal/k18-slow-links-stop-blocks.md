@@ -67,3 +67,6 @@ of the limit overshot the links, and failed the first test below.
 In that run, 31,105 orders were saved instead of 41,057, most of which had waited for the fault's end. The limit lasts a few
 seconds after the links recover.
 A busy validator that is cut off refuses orders, cancels too, after 400 ms. Queued orders can still expire: the four runs dropped 0, 0, 56 and 216, against 0 to 553 before.
+
+An independent tester (a model) ran seven validators at 1,500 orders/s. With 150 kB/s per link, 0.6 to 1.75 blocks came per second, and 35-46% of orders were refused, against 1-7% and longer gaps
+with release 0.4.0. With 90 kB/s, one gap was 6.2 s.
