@@ -18,3 +18,5 @@ In neither had the newcomer voted, so I cannot show that the original run had th
 So few seeds cannot rule out a rate of 5 in 100,000.
 
 **Cost.** None.
+
+**A second cause.** A later sweep found [O10](o10-new-stakes-stop-verification.md), a permanent halt when a newcomer that has voted gets its stake. It is fixed too.

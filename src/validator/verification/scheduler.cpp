@@ -121,8 +121,13 @@ void Scheduler::add_report(protocol::ValidatorIndex sender, const Report& report
   if (tally == entry.tallies.end()) tally = entry.tallies.insert(tally, Tally{report.verdict});
   tally->reporters.reserve(committee_->get_validators().size() / 2);
   tally->reporters.push_back(sender);
-  if (committee_->is_reached(protocol::Threshold::one_honest, get_reported_stake(*tally)))
-    decide(entry, report.verdict);
+  try_decide(entry, *tally);
+}
+
+bool Scheduler::try_decide(Entry& entry, const Tally& tally) {
+  if (!committee_->is_reached(protocol::Threshold::one_honest, get_reported_stake(tally))) return false;
+  decide(entry, tally.verdict);
+  return true;
 }
 
 // Summed anew each time, so that stakes of different epochs never add up.
@@ -194,6 +199,10 @@ void Scheduler::await_verdict(Entry& entry) {
 // Calls on enough further validators to replace those that have not reported. If few have, the cause is common to all,
 // and a replacement for each would only double the load. So it stops once it has called more stake than has reported.
 void Scheduler::escalate(Entry& entry) {
+  // The stakes of a new epoch can complete a tally without another report. Nobody would then be called.
+  for (const Tally& tally : entry.tallies) {
+    if (try_decide(entry, tally)) return;
+  }
   const Hash& digest = entry.batch->header.hash;
   const RankList& ranks = ranking_.get_rank_list(digest);
   const protocol::Stake reported_stake = get_reported_stake(entry);

@@ -153,6 +153,8 @@ class Scheduler {
   };
 
   void add_report(protocol::ValidatorIndex sender, const Report& report);
+  // Returns whether `tally` has enough stake. It is then destroyed.
+  bool try_decide(Entry& entry, const Tally& tally);
   void decide(Entry& entry, protocol::Verdict verdict);
   void announce_decision(Entry& entry);
   // Returns whether the entry was waiting for witnesses.

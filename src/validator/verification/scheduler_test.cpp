@@ -127,6 +127,17 @@ TEST_F(SchedulerTest, ExactlyAThirdOfStakeDecidesNothingEvenWhenRepeated) {
   EXPECT_EQ(scheduler.get_undecided_order_count(), 0);
 }
 
+TEST_F(SchedulerTest, ReportsDecideOnceANewEpochGivesTheirSendersEnoughStake) {
+  receive_batch(batch);
+  report(1, 7, {{1}});
+  EXPECT_EQ(get_verdict(), std::nullopt);
+  std::vector<uint64_t> stakes(21, 1);
+  stakes[7] = 2;
+  scheduler.set_committee(protocol::TestCommittee(stakes).committee, 0);
+  EXPECT_EQ(count_commands<RetryCollection>(scheduler.take_commands(now + 1s)), 1);
+  EXPECT_EQ(get_verdict(), Verdict{{1}});
+}
+
 TEST_F(SchedulerTest, LiarsDoNotAddUpWithHonestReports) {
   report(1, 7, {});
   report(8, 14, {{1}});
