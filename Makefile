@@ -88,6 +88,7 @@ format: node_modules/.package-lock.json
 	@scripts/install-packages lint
 	git ls-files '*.cpp' '*.hpp' | xargs clang-format-19 -i
 	npm run --silent format
+	scripts/write-journal-index >journal/README.md
 
 clean:
 	rm -rf build node_modules sdk/typescript/dist

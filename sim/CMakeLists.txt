@@ -20,7 +20,7 @@ endif()
 target_link_libraries(simulate PRIVATE simulator swarm CLI11::CLI11)
 add_test(NAME sim.cluster_seeds COMMAND simulate --count 100 --jobs 2)
 add_test(NAME sim.epoch_change_seeds COMMAND simulate --layer epoch-changes --count 10 --jobs 2)
-# See journal/recovered-batches.md.
+# See journal/decisions/recovered-batches.md.
 foreach(seed 1009333 1041302 1067715 1063565)
   add_test(NAME sim.recovered_batches_outlive_replay.${seed} COMMAND simulate --seed ${seed} --count 1)
 endforeach()
@@ -49,7 +49,7 @@ set_property(SOURCE processor_time.cpp PROPERTY COMPILE_DEFINITIONS TUVALO_VERIF
                                                 TUVALO_FOLLOW_BLOCK_SYMBOL="${follow_block}")
 target_sources(sim_test PRIVATE checker_test.cpp dead_leaders_test.cpp path_misuse_test.cpp priority_test.cpp)
 gtest_discover_tests(sim_test DISCOVERY_MODE PRE_TEST TEST_PREFIX sim. PROPERTIES TIMEOUT 900)
-# K21 fails the two excluded tests on a few seeds (journal/t7-link-tests.md).
+# K21 fails the two excluded tests on a few seeds (journal/bugs/t7-link-tests.md).
 foreach(limit network network_with_guards)
   add_test(NAME sim.link_tests_on_a_second_seed.${limit}
            COMMAND sim_test --gtest_shuffle --gtest_random_seed=1

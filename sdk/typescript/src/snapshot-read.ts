@@ -1,6 +1,6 @@
 // One read of an account or of the markets. No proof covers a reply, so it asks several validators, in rounds, until
 // more than a third of stake has given the same answer at the same height. Validators answer with the digest of a long
-// snapshot, of which one copy is then fetched. See journal/k13-unproven-reads.md.
+// snapshot, of which one copy is then fetched. See journal/bugs/k13-unproven-reads.md.
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";

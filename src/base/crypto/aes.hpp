@@ -36,7 +36,7 @@ class AesGcm {
 void apply_aes_ctr(const AesKey& key, const AesBlock& first_counter, MutableByteView bytes);
 
 // AES-SIV (RFC 5297) for 40-byte messages with no associated data. OpenSSL's own needs a new context per message:
-// see journal/envelope.md.
+// see journal/decisions/envelope.md.
 class AesSiv {
  public:
   using Message = FixedBytes<40>;

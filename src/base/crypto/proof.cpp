@@ -14,7 +14,7 @@ struct ProfileDefinition {
   uint32_t iteration_count;
 };
 
-// Calibrated in journal/stand-in-proof.md.
+// Calibrated in journal/decisions/stand-in-proof.md.
 constexpr std::array<ProfileDefinition, 3> profiles{{{"none", 0}, {"standard", 3'100}, {"groth16", 14'300}}};
 
 using BigNumber = std::unique_ptr<BIGNUM, decltype(&BN_free)>;

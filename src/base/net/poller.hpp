@@ -1,5 +1,5 @@
 // Waits for descriptors, a deadline or another thread, with edge-triggered epoll. A descriptor is registered once, so a
-// packet costs no system call but the wait and its own read (journal/message-costs.md).
+// packet costs no system call but the wait and its own read (journal/decisions/message-costs.md).
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>

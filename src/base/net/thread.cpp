@@ -36,7 +36,8 @@ void set_priority(Priority priority) {
       attributes.nice += normal_nice_increment;
       break;
     case Priority::background:
-      // Under SCHED_IDLE the kernel stacks busy threads on one core while others idle (journal/thread-priorities.md).
+      // Under SCHED_IDLE the kernel stacks busy threads on one core while others idle
+      // (journal/decisions/thread-priorities.md).
       attributes.nice = max_nice;
       break;
   }

@@ -1,4 +1,4 @@
-// Starts named threads under the scheduling policy of their priority. journal/thread-priorities.md has the
+// Starts named threads under the scheduling policy of their priority. journal/decisions/thread-priorities.md has the
 // measurements.
 #pragma once
 

@@ -250,7 +250,7 @@ TradingResult check_order_fields(const State& state, const PlaceOrder& order) {
   return order.trigger_price.value == 0 ? TradingResult() : refuse(TradingRefusal::invalid_order_type);
 }
 
-// Flattening keeps the entry and each check's result in registers (journal/exchange-speed.md).
+// Flattening keeps the entry and each check's result in registers (journal/decisions/exchange-speed.md).
 [[gnu::flatten]] TradingResult apply_action(State& state, AccountIndex account, const PlaceOrder& action,
                                             bool keeps_hashed_ids) {
   TUVALO_TRY(check_order_fields(state, action));

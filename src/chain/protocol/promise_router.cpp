@@ -3,7 +3,7 @@
 namespace tuvalo::protocol {
 namespace {
 
-// See journal/direct-promises.md for both.
+// See journal/decisions/direct-promises.md for both.
 constexpr size_t asked_leader_count = 2;
 constexpr Duration min_hedge_delay = 5ms;
 

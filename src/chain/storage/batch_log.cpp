@@ -17,7 +17,7 @@ namespace {
 using protocol::Hash;
 using protocol::Height;
 
-// Write-back starts after this much, which leaves little for sync() to wait for. See journal/batch-log.md.
+// Write-back starts after this much, which leaves little for sync() to wait for. See journal/decisions/batch-log.md.
 constexpr uint64_t writeback_bytes = 256 << 10;
 constexpr uint64_t page_size = 4096;
 constexpr uint32_t max_segment_bytes = 1 << 30;

@@ -1,6 +1,6 @@
 // The file is two slots of 512-byte sectors, and writes alternate between the slots. A disk writes a sector atomically,
 // and each sector has its own checksum and names its write. So an interrupted write leaves valid sectors of different
-// writes, and the other slot is current; an invalid sector is damage. See journal/safety-file.md.
+// writes, and the other slot is current; an invalid sector is damage. See journal/decisions/safety-file.md.
 #include "storage/safety_file.hpp"
 
 #include "storage/format.hpp"

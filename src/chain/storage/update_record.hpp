@@ -21,7 +21,7 @@ Bytes seal_updates(const StorageKey& key, protocol::Height height, std::span<con
 struct UpdateIndex;
 
 // Reads single updates, and keeps each height's decrypted directory and Merkle tree, which cost about a hundred times
-// as much as the update. Thread-safe. See journal/recovery-at-scale.md.
+// as much as the update. Thread-safe. See journal/decisions/recovery-at-scale.md.
 class UpdateIndexCache {
  public:
   // Each update takes about 90 bytes.

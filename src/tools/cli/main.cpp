@@ -9,7 +9,7 @@
 
 // By default jemalloc returns every allocation above 8 MiB to the kernel when it is freed, so each burst of orders
 // would fault its block's arrays in again. It also returns pages on whichever thread frees next, which would be one
-// that a block waits for (journal/execution-steps.md).
+// that a block waits for (journal/decisions/execution-steps.md).
 extern "C" {
 const char* malloc_conf = "oversize_threshold:67108864,background_thread:true,max_background_threads:1";
 }

@@ -47,13 +47,13 @@ struct Options {
   // SDK clients of this shard, at most one per trader. Zero is at least 64 over all shards; see client_plan.hpp.
   uint32_t connection_count = 0;
   // A generated trader with a higher mean rate gets several clients, because one thread cannot seal its bursts in time.
-  // Zero never splits a trader. See journal/load-generator.md.
+  // Zero never splits a trader. See journal/decisions/load-generator.md.
   uint64_t max_client_rate = 32'000;
   // A connection's orders that are due within this time share a packet. The wait counts toward their latency, and shows
   // as send lag.
   uint32_t send_interval_us = 250;
   // Each light client sends its own status requests, as it would in a process of its own. Off by default, because with
-  // thousands of connections those are most of a load host's packets. See journal/many-connections.md.
+  // thousands of connections those are most of a load host's packets. See journal/decisions/many-connections.md.
   bool has_independent_probes = false;
   // How long to wait for outcomes after the last send. Orders without one by then are unresolved.
   Duration drain_timeout = 15s;

@@ -44,7 +44,8 @@ struct ClientOptions {
   // If set, orders and logins are signed there instead of on the loop. It must outlive the client.
   WorkerPool* signing_pool = nullptr;
   // For a process with many clients per validator: it removes most status requests. Null by default, because a client
-  // then notices the failure of its own connection alone only after up to 10 s. See journal/many-connections.md.
+  // then notices the failure of its own connection alone only after up to 10 s. See
+  // journal/decisions/many-connections.md.
   std::shared_ptr<SharedActivity> shared_activity{};
   PromisePath promise_path = PromisePath::automatic;
   // How often more than a third of stake is asked whether the client's validator withholds an update. Without a value a

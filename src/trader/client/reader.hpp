@@ -1,7 +1,7 @@
 // A client's reads of an account or of the markets. No proof covers a reply, so a read asks several validators, in
 // rounds, until more than a third of stake has given the same answer at the same height. That height is not below what
 // the client has already seen, read or been resumed from. Validators answer with the digest of a long snapshot, of
-// which one copy is then fetched. See journal/k13-unproven-reads.md.
+// which one copy is then fetched. See journal/bugs/k13-unproven-reads.md.
 #pragma once
 
 #include "client/certificate_relay.hpp"

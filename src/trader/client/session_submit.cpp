@@ -10,7 +10,7 @@ using protocol::AccountId;
 // At most 0.7 ms of signing, after which the loop sends those orders and reads its sockets.
 constexpr size_t signing_chunk_size = 32;
 // Less than a chunk is signed at most this often. A steady flow then shares signing steps, wake-ups and packets, and an
-// order after a quiet moment does not wait. See journal/client-processor-time.md.
+// order after a quiet moment does not wait. See journal/decisions/client-processor-time.md.
 constexpr Duration min_signing_interval = 250us;
 // About twice what one order takes on an idle core.
 constexpr Duration assumed_signing_time = 50us;

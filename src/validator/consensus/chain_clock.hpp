@@ -1,7 +1,7 @@
 // The time that validators put into blocks and oracle reports. It runs on the monotonic clock, and slews toward the
 // stake-weighted median of the committee's wall clocks. A minority of wrong clocks therefore has no effect, and
-// intervals of block time stay within 5% of real time after a majority is corrected. journal/block-time.md has the
-// alternatives.
+// intervals of block time stay within 5% of real time after a majority is corrected. journal/decisions/block-time.md
+// has the alternatives.
 #pragma once
 
 #include <boost/container/flat_map.hpp>

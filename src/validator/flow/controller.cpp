@@ -14,8 +14,8 @@ constexpr StageOptions consensus_options{.period = 48ms, .target_queue_delay = 1
 constexpr StageOptions verification_options{.period = 48ms, .target_queue_delay = 150ms, .overload_delay_rise = 250ms};
 constexpr StageOptions execution_options = verification_options;
 
-// Both of Backlog::direct_entries_per_second (journal/flow-control.md). Fewer orders than the second wait for a late
-// leader, and not for the link.
+// Both of Backlog::direct_entries_per_second (journal/decisions/flow-control.md). Fewer orders than the second wait for
+// a late leader, and not for the link.
 constexpr double max_undelivered_seconds = 0.5;
 constexpr double min_link_queue_seconds = 0.15;
 // Consensus recovers from failed rounds only once the links are empty.
@@ -32,7 +32,8 @@ constexpr double max_verification_backlog_seconds = 0.6;
 // Larger blocks time out on hosts that are short of processor time. 70% of the first term holds a microburst of 60,000.
 constexpr double max_unfinalized_burst_count = 110'000;
 constexpr double max_unfinalized_seconds = 0.25;
-// What all lanes together may take in a partition, since it is verified before the next result (journal/partitions.md).
+// What all lanes together may take in a partition, since it is verified before the next result
+// (journal/decisions/partitions.md).
 constexpr double max_halted_backlog_seconds = 0.4;
 // A validator stops voting at 30.
 constexpr double max_unexecuted_block_count = 28;

@@ -3,7 +3,7 @@
 //
 // Delay alone proves nothing: a stall, a burst and a longer path all cause it. Overload is a delay that keeps rising
 // while orders are completing and the queue is still growing. Until then there is no limit. From then on the lane gets
-// the stage's own completion rate, corrected toward the target delay. See journal/flow-control.md.
+// the stage's own completion rate, corrected toward the target delay. See journal/decisions/flow-control.md.
 #pragma once
 
 #include <deque>

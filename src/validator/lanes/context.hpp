@@ -16,7 +16,7 @@ struct LaneOptions {
   // Part of a lane is relayed while sending it to every peer would take more than this and more than the mean lane.
   uint64_t max_direct_bytes_per_second = 20'000'000;
   // Up to this rate of all lanes, a batch's witnesses go to its guards too, and not only to its checkers. That takes a
-  // third more bytes, and spares each vote the wait for the slowest checker (journal/direct-promises.md).
+  // third more bytes, and spares each vote the wait for the slowest checker (journal/decisions/direct-promises.md).
   uint64_t max_guard_push_orders_per_second = 500'000;
   // Bounds the batches that a validator keeps while its execution is behind.
   size_t max_pool_bytes = size_t{2} << 30;

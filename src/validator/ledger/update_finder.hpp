@@ -9,7 +9,7 @@
 namespace tuvalo::ledger {
 
 // The newest certified results. Nearly every read concerns them, and a read from the store costs a decryption and a
-// Merkle tree. See journal/account-reads.md.
+// Merkle tree. See journal/decisions/account-reads.md.
 class RecentResults {
  public:
   struct Entry {

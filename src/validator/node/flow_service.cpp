@@ -39,7 +39,7 @@ void FlowService::on_tick(Instant now, const protocol::Committee& committee) {
   ingress_.post([grant, height](ingress::Ingress& ingress) { ingress.set_grant(grant, height); });
 }
 
-// Busy links have no room for the leaders' copies of the witnesses (journal/k31-faulty-lane-fails-rounds.md).
+// Busy links have no room for the leaders' copies of the witnesses (journal/bugs/k31-faulty-lane-fails-rounds.md).
 void FlowService::update_leader_push(const protocol::Committee& committee) {
   const lanes::Lanes& lanes = lanes_.get_lanes();
   const bool is_allowed = committee.get_version() >= first_leader_push_version && lanes.pushes_to_guards() &&

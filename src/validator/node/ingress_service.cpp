@@ -7,7 +7,7 @@ using protocol::ReadFailure;
 namespace {
 
 // A leader gets every batch of every lane at once. This keeps it under 7,000 packets a second
-// (journal/dissemination.md).
+// (journal/decisions/dissemination.md).
 Duration choose_batch_interval(const ValidatorConfig& config, size_t validator_count) {
   constexpr Duration interval_per_validator = 150us;
   if (config.batch_interval > 0us) return config.batch_interval;

@@ -13,7 +13,7 @@ constexpr size_t reserved_batch_count = 96;
 // Carried orders are split over up to this many relays, so a large share costs the leader one copy.
 constexpr size_t max_carry_batch_count = 32;
 // These two are times at LaneOptions::get_direct_order_rate(). Fewer orders reach the voters sooner without waiting for
-// the slowest relay, and more would hold up the proposal behind them (journal/direct-promises.md).
+// the slowest relay, and more would hold up the proposal behind them (journal/decisions/direct-promises.md).
 constexpr double min_relayed_carry_seconds = 0.01;
 constexpr double min_carry_batch_seconds = 0.0025;
 static_assert(flow::max_held_promise_count <= max_carry_batch_count * protocol::max_batch_order_count);

@@ -19,7 +19,7 @@ constexpr Duration schedule_tolerance = 8ms;
 // or its block would lack the orders of a whole slow round.
 constexpr Duration max_cutoff_lateness = 35ms;
 constexpr Duration max_early_cutoff_round_trip = 80ms;
-// The wait for promised orders after the cutoff (journal/finality.md).
+// The wait for promised orders after the cutoff (journal/decisions/finality.md).
 constexpr Duration max_cutoff_wait = 10ms;
 constexpr Duration batch_sealing_time = 700us;
 // The next leader carries a promised order that has been in no lane for this long, ahead of its cutoff.

@@ -23,13 +23,13 @@ struct ListenAddresses {
 struct ThreadCounts {
   size_t verification = 1;
   size_t compute = 1;  // decrypts and settles, together with the execution thread
-  size_t peer = 2;     // share the connections to other validators (journal/peer-threads.md)
-  size_t ingress = 3;  // share the connections to traders (journal/direct-promises.md)
+  size_t peer = 2;     // share the connections to other validators (journal/decisions/peer-threads.md)
+  size_t ingress = 3;  // share the connections to traders (journal/decisions/direct-promises.md)
   // False puts the peer network, the ingress and the dispatch of checks on the consensus thread, which saves wake-ups
   // where cores are scarce.
   bool has_network_threads = true;
   // Executes each proposed block while its votes and verdicts are on their way, which takes a third copy of the state
-  // and its processor time. Off by default where cores are scarce (journal/speculative-execution.md).
+  // and its processor time. Off by default where cores are scarce (journal/decisions/speculative-execution.md).
   bool has_speculation_thread = true;
 };
 

@@ -4,7 +4,8 @@
 
 namespace tuvalo::promises {
 
-// A leader carries at about this multiple of LaneOptions::max_direct_bytes_per_second (journal/flow-control.md).
+// A leader carries at about this multiple of LaneOptions::max_direct_bytes_per_second
+// (journal/decisions/flow-control.md).
 constexpr double carry_rate_factor = 2;
 constexpr double busy_carry_rate_factor = 0.25;
 // Of that rate. So few orders are not worth a lost round, even on a busy link.

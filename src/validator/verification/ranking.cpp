@@ -30,7 +30,7 @@ Ring interleave_by_stake(const std::vector<protocol::ValidatorInfo>& members) {
 
 // Chooses the checkers of each rank list. They start as the shortest run of the ring with more than a third of stake.
 // Runs overshoot that, and some validators are in a third more of them than the average, so each set then replaces or
-// drops the one member that best evens out the loads (journal/verdict-latency.md).
+// drops the one member that best evens out the loads (journal/decisions/verdict-latency.md).
 class CheckerBalancer {
  public:
   CheckerBalancer(const Committee& committee, const Ring& ring, size_t list_count)

@@ -60,7 +60,8 @@ struct SchedulerOptions {
   // Reports that no block is waiting for are gathered for this long.
   Duration report_interval = 4ms;
   // Off by default: every validator checks every batch, which takes 2.7 times the processor time with 21 validators
-  // and saves one message delay of finality. Turn it on to rely on no peer's verdict (journal/shared-verification.md).
+  // and saves one message delay of finality. Turn it on to rely on no peer's verdict
+  // (journal/decisions/shared-verification.md).
   bool checks_every_batch = false;
 };
 

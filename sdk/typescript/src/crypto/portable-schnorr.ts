@@ -2,7 +2,7 @@
 //
 // noble's own `schnorr.sign` derives the public key and verifies its result on every call, and `schnorr.verify`
 // decompresses the key and multiplies it without a table. Keeping that work with the key makes both several times
-// faster (journal/typescript-sdk-speed.md). The tests compare both with noble's.
+// faster (journal/decisions/typescript-sdk-speed.md). The tests compare both with noble's.
 import { schnorr } from "@noble/curves/secp256k1.js";
 import { bytesToNumberBE } from "@noble/curves/utils.js";
 import { sha256 } from "@noble/hashes/sha2.js";

@@ -1,6 +1,6 @@
 # X37: orders filled after their dead-man switch
 
-**Found by** an independent reader (a model), as the 18th of the [contradictions](contradictions.md). The promise says that no order fills after its switch, yet a stop
+**Found by** an independent reader (a model), as the 18th of the [contradictions](../decisions/contradictions.md). The promise says that no order fills after its switch, yet a stop
 fired and filled after it.
 
 **Cause.** The switch cancelled only resting orders, and afterwards refused only orders that could rest. So a market, `ioc`, `fok` or trigger order in flight passed it too.

@@ -3,7 +3,7 @@
 This was the performance page of release 0.3.0. Several of its measurements were not repeated with protocol version 2.
 
 Load is open loop, timed from the intended send time to the SDK's verified reply. Orders are signed ahead of that time.
-A refused or dropped order counts as infinite (∞). Latencies are p50 / p99 in ms. [benchmarking.md](../docs/benchmarking.md) has the
+A refused or dropped order counts as infinite (∞). Latencies are p50 / p99 in ms. [benchmarking.md](../../docs/benchmarking.md) has the
 commands. Unless a row says otherwise, the proof is `standard`, disks are synced, and each row is one run.
 
 ## 21 validators on separate hosts

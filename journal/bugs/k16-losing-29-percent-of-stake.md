@@ -2,7 +2,7 @@
 
 **Found by** the project's own measurements. At the peak rate on separate hosts, before release 0.4.0, blocks had stopped for 1.2 to 1.4 s.
 
-**Cause.** Dead relays: see [degraded-committee.md](degraded-committee.md). That fix is in release 0.4.0, and had been shown only in a model.
+**Cause.** Dead relays: see [degraded-committee.md](../decisions/degraded-committee.md). That fix is in release 0.4.0, and had been shown only in a model.
 
 **Fix.** None further. A first try on four busy cores was too starved to tell: 825 and 409 ms, with controls of 902 and 451.
 

@@ -4,7 +4,7 @@
 statement 6 s after the load. The script's seeds do not reproduce its timing.
 
 **Attempts.** A copy of the script also checked every `ACCOUNT_UPDATE` for its order, presence, balance and position. In 20 runs
-the violation did not recur, but that check found [G33](g33-margin-transfer-event.md). It recurred with four runs at once on
+the violation did not recur, but that check found [G33](../bugs/g33-margin-transfer-event.md). It recurred with four runs at once on
 three cores.
 
 **Cause, in that run.** The script compares its last stream even if that has closed, and stops reconnecting when the load ends.

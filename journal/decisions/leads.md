@@ -9,10 +9,10 @@ issues say which are open. Runs used the real programs on one busy machine.
 | A stale validator skips the gateway's outage guard | G19 |
 | A stream misses trades during a reload | G20, at the first load. Not seen after a long outage |
 | An order of 0.3.0 executes twice | L3 |
-| Unread replies take 4 GiB | O4. With its fix, 100 connections sent 1.7 million requests and were all closed. The process still peaks at 1.9 GiB. The limit of 1 GiB of queued bytes holds: [O4](o4-unread-replies-exceed-limit.md) accounts for the rest |
+| Unread replies take 4 GiB | O4. With its fix, 100 connections sent 1.7 million requests and were all closed. The process still peaks at 1.9 GiB. The limit of 1 GiB of queued bytes holds: [O4](../bugs/o4-unread-replies-exceed-limit.md) accounts for the rest |
 | Connections are one pool | S1 |
-| Old `DropRequest`s count against no share | No denial reproduced. During 115,200 requests on 100 connections, another account got 20 of 20 statements, within 159 ms. With 256 entries a request for a busy account, it got 5 of 5, within 971 ms against 10 ms. Fixed as [D28](d28-searches-and-pushes.md) |
-| Pushes count against no share | Not tried on real processes. Fixed as [D28](d28-searches-and-pushes.md) |
+| Old `DropRequest`s count against no share | No denial reproduced. During 115,200 requests on 100 connections, another account got 20 of 20 statements, within 159 ms. With 256 entries a request for a busy account, it got 5 of 5, within 971 ms against 10 ms. Fixed as [D28](../bugs/d28-searches-and-pushes.md) |
+| Pushes count against no share | Not tried on real processes. Fixed as [D28](../bugs/d28-searches-and-pushes.md) |
 | Small withdrawals fill the queue | X18 |
 | One-lot orders use up liquidation steps | X17 |
 | Inherited orders get rank 0 | O3 |
@@ -25,7 +25,7 @@ issues say which are open. Runs used the real programs on one busy machine.
 | An observer's repair drops intact bodies | D21 and D25 |
 | A renewal's logout counts as "not authorized" | C9 |
 | A shortened key keeps its expiry | S2 |
-| `deposits` twice in one request | Reproduced: status 200, and the first list is never credited. Fixed as [D26](d26-repeated-json-key.md) |
+| `deposits` twice in one request | Reproduced: status 200, and the first list is never credited. Fixed as [D26](../bugs/d26-repeated-json-key.md) |
 | `descriptor` takes any address | C25 |
 | `devnet deposit` retries a 400 | C26 |
 | `order modify` calls a stop "not open" | C24 |

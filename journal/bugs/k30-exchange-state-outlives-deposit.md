@@ -1,6 +1,6 @@
 # K30: state and rights outlive the deposit that paid for them (open in part)
 
-**Found by** the project's review of [work and collateral](work-and-collateral.md). One deposit, withdrawn and deposited again, gave any number of accounts a permanent record, 16 orders of each kind and the admission floor.
+**Found by** the project's review of [work and collateral](../decisions/work-and-collateral.md). One deposit, withdrawn and deposited again, gave any number of accounts a permanent record, 16 orders of each kind and the admission floor.
 
 **Cause.** Any positive collateral backed 16 entries, a withdrawal need not leave it, and the floor was for every account that ever had collateral.
 

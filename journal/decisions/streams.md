@@ -9,7 +9,7 @@ open. An older modify overwrote a newer one in the same way. Sending each order 
 ## Decision
 
 The signed action carries a stream id and a sequence, and execution delays an action after a gap by up to three blocks.
-[docs/streams.md](../docs/streams.md) has the rules. The options below were compared by argument; only the chosen ones were built.
+[docs/streams.md](../../docs/streams.md) has the rules. The options below were compared by argument; only the chosen ones were built.
 
 A bare sequence number has two faults. The chain cannot tell an idle trader's next action from one that overtook its predecessors,
 because it has forgotten the stream. And after one refusal, everything that a busy trader sends waits until the gap times out.

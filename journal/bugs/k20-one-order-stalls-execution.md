@@ -1,6 +1,6 @@
 # K20: one trader can delay a block for everyone (open in part)
 
-**Found by** the project's measurements ([bystanders](bystanders.md)). One order that filled 65,536 others delayed its block by 0.2 s, and skipping 4 million cancelled orders takes up to 0.45 s.
+**Found by** the project's measurements ([bystanders](../decisions/bystanders.md)). One order that filled 65,536 others delayed its block by 0.2 s, and skipping 4 million cancelled orders takes up to 0.45 s.
 
 **Cause.** One order got more match steps than a block can settle in its slot. Skipping a cancelled order uses no step.
 

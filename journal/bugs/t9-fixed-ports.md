@@ -1,6 +1,6 @@
 # T9: tests that needed a fixed port to be free
 
-**Found by** a CI run in which a validator could not listen, and by an independent reviewer (a model) of the [first fix](devnet-ports.md).
+**Found by** a CI run in which a validator could not listen, and by an independent reviewer (a model) of the [first fix](../decisions/devnet-ports.md).
 
 **Cause.** Only ports that `devnet create` chose itself were reserved. A default devnet could take those of a stopped one that was made with `--base-port` or
 `--hosts`. The sample of release 0.3.0 has ports 9300-9320 in its genesis.

@@ -1,0 +1,405 @@
+# Journal
+
+One file for each design decision or bug, with the options that were tried and their numbers. An entry describes the code
+at the time of writing. `make format` generates this index.
+
+## Decisions
+
+- [Traders' reads of account history](decisions/account-reads.md)
+- [One Merkle leaf per account and block, not per order](decisions/account-updates.md)
+- [Finding a stealth address](decisions/address-index.md)
+- [A checker that shares no code with the node](decisions/audit.md)
+- [The baseline](decisions/baseline.md)
+- [Batch log: a short sync before each vote](decisions/batch-log.md)
+- [A block age that cannot be too low](decisions/block-age.md)
+- [Block time when clocks are wrong](decisions/block-time.md)
+- [Browser pages](decisions/browser-pages.md)
+- [Pre-confirming a burst](decisions/burst-latency.md)
+- [What floods of reads and bulk work cost other traders](decisions/bystanders.md)
+- [Catching up](decisions/catch-up.md)
+- [Client failover](decisions/client-failover.md)
+- [Checking the TypeScript SDK and the gateway under faults](decisions/client-fault-test.md)
+- [Remembering client order ids](decisions/client-order-ids.md)
+- [Processor time on the trader's side](decisions/client-processor-time.md)
+- [Health includes history](decisions/complete-history.md)
+- [Congestion control: overload of the network, the disks or the core threads](decisions/congestion-control.md)
+- [Where the documents contradicted the brief or each other](decisions/contradictions.md)
+- [A validator's processor time per order](decisions/cost-per-order.md)
+- [Distant, dead and resuming validators](decisions/degraded-committee.md)
+- [Reused deposit ids and wrong attestations](decisions/deposit-corrections.md)
+- [Ports of concurrent devnets](decisions/devnet-ports.md)
+- [Direct promises](decisions/direct-promises.md)
+- [Getting batches to 20 peers without saturating any link](decisions/dissemination.md)
+- [Limits that were faults](decisions/documented-limits.md)
+- [Proving that an order was dropped](decisions/drop-proofs.md)
+- [Figures of releases 0.1.0 to 0.3.0](decisions/earlier-figures.md)
+- [Opening an envelope in under a microsecond](decisions/envelope.md)
+- [The exchange's speed](decisions/exchange-speed.md)
+- [Keeping the sequential part of execution small](decisions/execution-steps.md)
+- [Finality after direct promises](decisions/finality.md)
+- [One flow controller](decisions/flow-control.md)
+- [A table of multiples for each frequent key](decisions/frequent-keys.md)
+- [Fuzzing behind the decoders](decisions/fuzzing.md)
+- [The gateway's state and latency](decisions/gateway.md)
+- [What a bot concludes from the gateway's answers](decisions/gateway-answers.md)
+- [A safe retry after a power loss, without a disk wait](decisions/gateway-durability.md)
+- [Where the gateway's added time goes](decisions/gateway-latency.md)
+- [Checking histories](decisions/history-check.md)
+- [Limits of the HTTP server, and name lookups](decisions/http-limits.md)
+- [Which batches a validator keeps and accepts](decisions/lane-retention.md)
+- [Noticing a failed leader sooner](decisions/leader-detection.md)
+- [Skipping a failed leader inside its own slot](decisions/leader-failure.md)
+- [A static leader schedule, with suspicion in place of reputation](decisions/leader-schedule.md)
+- [Leads from the tests of release 0.4.0](decisions/leads.md)
+- [Our use of libraries and system calls, against their documentation](decisions/library-review.md)
+- [Finding accounts under water](decisions/liquidation-discovery.md)
+- [The load generator](decisions/load-generator.md)
+- [40,000 separate connections](decisions/many-connections.md)
+- [The cost of a message, a batch and a block](decisions/message-costs.md)
+- [One history checker](decisions/one-history-checker.md)
+- [Padding a block's outputs](decisions/output-padding.md)
+- [Overload: refuse early, and keep clients where they are](decisions/overload.md)
+- [Packaging](decisions/packaging.md)
+- [Resuming after a long partition](decisions/partitions.md)
+- [One peer thread was the limit, not the links](decisions/peer-threads.md)
+- [Evidence of a broken promise](decisions/promise-evidence.md)
+- [Where a pre-confirmation's time went](decisions/promise-latency.md)
+- [Changing the protocol of a running chain](decisions/protocol-upgrades.md)
+- [Starting new chains on protocol version 3](decisions/protocol-version-3.md)
+- [Numbers that showed order contents](decisions/public-numbers.md)
+- [Replay evicted the batches of an unexecuted block](decisions/recovered-batches.md)
+- [Resolving a broker's orders after an overload](decisions/recovery-at-scale.md)
+- [Signing again after a restart](decisions/restart-rule.md)
+- [Result store: history without memory](decisions/result-store.md)
+- [Safety file: telling a torn write from damage](decisions/safety-file.md)
+- [Making the tests find a fork](decisions/searching-for-forks.md)
+- [Sharing verification without a feedback loop](decisions/shared-verification.md)
+- [Slim orders: who gets an order's witness](decisions/slim-orders.md)
+- [A block waited for the slowest of 21](decisions/slowest-validator.md)
+- [What snapshots and a returning validator cost the others](decisions/snapshot-writes.md)
+- [What grows in a long run](decisions/soak.md)
+- [Executing a block before it is final](decisions/speculative-execution.md)
+- [A stale `ACCOUNT_UPDATE` under random faults](decisions/stale-account-update.md)
+- [The stand-in proof and its calibration](decisions/stand-in-proof.md)
+- [A statement that says how complete it is](decisions/statement-completeness.md)
+- [Statements: finding and proving 10,000 trades among 50M outputs](decisions/statement-lookup.md)
+- [Deriving stealth addresses](decisions/stealth-derivation.md)
+- [Stopping at a fork](decisions/stopping-at-a-fork.md)
+- [Keeping a trader's actions in order](decisions/streams.md)
+- [Order ids for programs that exit after one order](decisions/terminal-order-ids.md)
+- [Thread priorities](decisions/thread-priorities.md)
+- [The TLS transport](decisions/tls-transport.md)
+- [Writing the TypeScript SDK from the documents](decisions/typescript-sdk-from-docs.md)
+- [The TypeScript SDK's speed](decisions/typescript-sdk-speed.md)
+- [Checking the upgrade from release 0.4.0](decisions/upgrade-from-0.4.0.md)
+- [Changing the validator set without losing the quorum](decisions/validator-set-changes.md)
+- [Curve arithmetic on eight values at once](decisions/vector-curve-arithmetic.md)
+- [The last verdict of a block](decisions/verdict-latency.md)
+- [Simulate whole nodes, not only state machines](decisions/whole-node-simulation.md)
+- [Withdrawal authorizations without another round of signatures](decisions/withdrawal-authorization.md)
+- [Work and state in the exchange](decisions/work-and-collateral.md)
+
+## Bugs
+
+- [C1: deliveredHeight ran ahead of the emitted updates](bugs/c1-delivered-height.md)
+- [C2: a stop placed after a fill was not reduce-only](bugs/c2-stop-default.md)
+- [C3: order cancel called an open order not open](bugs/c3-cancel-not-open.md)
+- [C4: commands called a live chain stalled](bugs/c4-isolated-validator.md)
+- [C5: a read went back before a reported height](bugs/c5-stale-read.md)
+- [C6: TypeScript said live through a halt](bugs/c6-live-in-halt.md)
+- [C7: the SDKs understated a block's age](bugs/c7-block-age.md)
+- [C8: a lost order never ended after a key's renewal](bugs/c8-drop-after-renewal.md)
+- [C9: one lagging validator made a valid key not authorized](bugs/c9-valid-key-refused.md)
+- [C10: a TypeScript trader with a valid key closed](bugs/c10-renewal-closes-trader.md)
+- [C11: a statement with withheld entries was proven complete](bugs/c11-false-completeness.md)
+- [C12: readStatement missed an omitted fill](bugs/c12-statement-positions.md)
+- [C13: a cancel exited with 1 and then cancelled its order](bugs/c13-cancel-blocks-id.md)
+- [C14: key authorize exited with 1 and took effect](bugs/c14-key-command-in-halt.md)
+- [C15: a staking command failed although its request executed](bugs/c15-failed-request-executes.md)
+- [C16: a stop that filled in its own block was reported open](bugs/c16-fired-stop-report.md)
+- [C17: a cancel-all of 9,000 orders reported none](bugs/c17-cancel-all-report.md)
+- [C18: silent seeds kept both SDKs from connecting](bugs/c18-silent-seeds.md)
+- [C19: a restarted feeder fed a frozen price](bugs/c19-frozen-price-after-restart.md)
+- [C20: `tuvalo status` turned healthy once a dead validator was jailed](bugs/c20-status-omits-jailed-validator.md)
+- [C21: a genesis with one market twice passed every check](bugs/c21-duplicate-market.md)
+- [C22: `vote market` needed the tick and lot](bugs/c22-market-file-needs-omitted-keys.md)
+- [C23: a wrong method got 404](bugs/c23-wrong-method.md)
+- [C24: order modify called an open stop not open](bugs/c24-modify-waiting-stop.md)
+- [C25: a URL in a descriptor stopped every default observer](bugs/c25-descriptor-address.md)
+- [C26: devnet deposit repeated a refused request for 120 s](bugs/c26-devnet-deposit-refusal.md)
+- [C27: one cut-off validator hid missed updates](bugs/c27-forgotten-gap.md)
+- [C28: the SDKs abandoned missed updates that were arriving](bugs/c28-slow-link.md)
+- [C29: a large account could not be read over a slow link](bugs/c29-slow-link-fails-read.md)
+- [C30: waitUntilFinal(Infinity) timed out at once](bugs/c30-infinite-wait.md)
+- [C31: deriveKeys gave another account than key restore](bugs/c31-derive-keys-passphrase.md)
+- [C32: keygen --show failed without the offline key](bugs/c32-keygen-show.md)
+- [C33: an overstated age extended orders' expiries](bugs/c33-loose-age-extends-expiry.md)
+- [C34: commands called a partly connected chain stalled](bugs/c34-live-chain-called-stalled.md)
+- [C35: a C++ wait without a time limit failed at once](bugs/c35-infinite-wait.md)
+- [C36: a direct client whose first choice was down never connected](bugs/c36-direct-client-never-connects.md)
+- [C37 (partly open): no account could be read in a halt that left one validator ahead](bugs/c37-halt-with-unequal-heights.md)
+- [C38: a statement failed on an honest observer that started from a checkpoint](bugs/c38-checkpoint-observer-accused.md)
+- [C39: an idle gateway filled a 2 Mbit/s link with reads of the markets](bugs/c39-markets-polling-fills-link.md)
+- [C40: a large account's read never ended on a slow link](bugs/c40-large-read-on-a-slow-link.md)
+- [C41: a move to another validator made a stalled C++ client say live](bugs/c41-move-ends-a-stall.md)
+- [C42: a late reply got forged market names and units accepted](bugs/c42-late-reply-forges-market-units.md)
+- [C43: a client's orders got neither an outcome nor a drop](bugs/c43-orders-never-end.md)
+- [C44: a distant client's orders all expired](bugs/c44-distant-orders-expire.md)
+- [C45: a cancel-all without open orders exited with 3](bugs/c45-empty-cancel-all-exits-3.md)
+- [C46: one validator could make every drop start a search for refusals](bugs/c46-one-validator-starts-searches.md)
+- [C47: TypeScript reads timed out in a halt with silent validators](bugs/c47-typescript-read-awaits-a-primary.md)
+- [C48: `tuvalo positions` called a paused market `trading`](bugs/c48-positions-show-genesis-state.md)
+- [C50: a statement was "proven complete" without its early epochs](bugs/c50-state-file-hides-earlier-epochs.md)
+- [C51: `withdrawal verify` exited with 1 and had spent the withdrawal](bugs/c51-verify-fails-and-spends.md)
+- [C52: `evidence submit` exited with 1, and the validator was then slashed](bugs/c52-evidence-exits-1-and-slashes.md)
+- [C53: the SDKs said `live` for seconds of a halt or partition](bugs/c53-live-in-a-second-halt.md)
+- [C54: the SDKs could not connect to an old chain](bugs/c54-connect-timeout-on-an-old-chain.md)
+- [C55: a cancel expires after a large read on a slow link (open)](bugs/c55-order-expires-after-a-slow-read.md)
+- [D1: a debited withdrawal had no proof](bugs/d1-unprovable-withdrawal.md)
+- [D2: history left with the old validator set](bugs/d2-history-lost-with-the-old-set.md)
+- [D3: the backfill gave up while the only holder was down](bugs/d3-backfill-gave-up.md)
+- [D4: a truncated index omitted fills](bugs/d4-truncated-index.md)
+- [D5: a replaced body disk served other blocks' batches](bugs/d5-replaced-body-disk.md)
+- [D6: a rolling restart lost witnesses](bugs/d6-lost-witnesses.md)
+- [D7: a damaged epoch proof stayed damaged](bugs/d7-damaged-epoch-proof.md)
+- [D8: a lost results file was repaired one read at a time](bugs/d8-lost-result-file.md)
+- [D9: a killed validator joined the other branch](bugs/d9-fork-joined-after-a-kill.md)
+- [D10: the steps after a fork left the chain halted](bugs/d10-halt-after-a-fork.md)
+- [D11: a reachable quorum stayed halted](bugs/d11-second-snapshot-offer.md)
+- [D12: readers used up the file descriptors](bugs/d12-open-file-limit.md)
+- [D13: an observer aborted on a failed index write](bugs/d13-observer-abort.md)
+- [D14: output options overwrote key files](bugs/d14-output-overwrites-key.md)
+- [D15: a failed history erased its state file](bugs/d15-history-state-file.md)
+- [D16: a restart forgot `conflicting_ids`](bugs/d16-forgotten-deposit-conflict.md)
+- [D17: a validator that was catching up accepted a credited id](bugs/d17-deposit-while-catching-up.md)
+- [D18: newcomers did not catch up at a low serving rate](bugs/d18-slow-newcomers.md)
+- [D19: a validator pruned a running observer's bodies](bugs/d19-shared-body-directory.md)
+- [D20: two lagging members kept a quorum halted](bugs/d20-two-lagging-validators.md)
+- [D21: a repaired block record had no bodies](bugs/d21-repair-dropped-bodies.md)
+- [D22: a validator with a stuck sync reported that it voted](bugs/d22-stuck-safety-sync.md)
+- [D23: restoring a lost gap stopped while a member was down](bugs/d23-restore-stopped.md)
+- [D24: a rollback emptied the deposit queue, and revived a retracted deposit](bugs/d24-deposit-queue-rollback.md)
+- [D25: a repair evicted the newest bodies](bugs/d25-repair-evicted-new-bodies.md)
+- [D26: a repeated JSON key lost a deposit](bugs/d26-repeated-json-key.md)
+- [D27: a validator whose batch log was stuck reported that it voted](bugs/d27-stuck-log-sync.md)
+- [D28: one account's searches and pushes counted against no share](bugs/d28-searches-and-pushes.md)
+- [D29: the chain did not restart if every validator had the same damaged epoch proof](bugs/d29-epoch-proof-damaged-everywhere.md)
+- [D30: an observer without its index served another chain's blocks](bugs/d30-observer-serves-other-chain.md)
+- [D31: an observer reported damage after a block without outputs](bugs/d31-empty-record-called-damaged.md)
+- [D32: after a power loss in a catch-up, a validator joined a shorter branch](bugs/d32-power-loss-in-catch-up-joins-fork.md)
+- [F1: the search for refusals flooded overloaded links](bugs/f1-refusal-search-floods-links.md)
+- [F2: one abandoned proposal failed two more rounds](bugs/f2-abandoned-proposal-fails-later-rounds.md)
+- [G1: A failed cancel cancelled the resent order](bugs/g1-failed-cancel-kills-retry.md)
+- [G2: A restarted gateway served a cut-off validator's state](bugs/g2-restart-serves-stale-state.md)
+- [G3: A gateway with a revoked key stayed live](bugs/g3-revoked-key-stays-live.md)
+- [G4: An order that ended after a long outage lacked its fills](bugs/g4-outage-understates-fills.md)
+- [G5: -4116 for an order that was never accepted](bugs/g5-unsent-order-is-duplicate.md)
+- [G6: A filled order was NEW during the reload](bugs/g6-outage-shows-ended-order-open.md)
+- [G7: A kill during the reload left a filled order open](bugs/g7-kill-during-reload.md)
+- [G8: A restored backup gave old ids to other orders](bugs/g8-backup-reuses-order-ids.md)
+- [G9: A generated client order id was lost with its record](bugs/g9-generated-name-is-lost.md)
+- [G10: Trade ids restarted at 1 after the journal was deleted](bugs/g10-journal-reset-reuses-trade-ids.md)
+- [G11: A fill in a new market had 10,000 times its value](bugs/g11-new-market-placeholder.md)
+- [G12: An order executed after a change of leverage had timed out](bugs/g12-order-after-unsent-leverage.md)
+- [G13: Paging `allOrders` by time skipped orders](bugs/g13-time-paging-skips-orders.md)
+- [G14: Four lists ignored a `chainOrderId`](bugs/g14-lists-ignore-chain-order-id.md)
+- [G15: A journal without its checkpoint was accepted](bugs/g15-missing-checkpoint.md)
+- [G16: A queued order was in no list](bugs/g16-queued-order-is-unlisted.md)
+- [G17: `ACCOUNT_UPDATE` used an old mark](bugs/g17-account-update-old-mark.md)
+- [G18: A transfer of margin had no `ACCOUNT_UPDATE`](bugs/g18-margin-transfer-event.md)
+- [G19: A cut-off validator made the gateway skip its outage guard](bugs/g19-stale-validator-skips-outage-guard.md)
+- [G20: Fills during a new journal's first read had no order](bugs/g20-first-load-races-fills.md)
+- [G21: A failed cancel of a stop had no `REJECTED` event](bugs/g21-failed-stop-cancel-event.md)
+- [G22: A restart took back a candle](bugs/g22-restart-rewrites-candle.md)
+- [G23: `fundingRate` lacked the hours before an observer's first block](bugs/g23-funding-backfill-partial-observer.md)
+- [G24: A modify ignored options](bugs/g24-modify-ignores-options.md)
+- [G25: A power loss made an acknowledged order look dropped](bugs/g25-queued-order-denied.md)
+- [G26: A restart or an upgrade left fills unknown for good](bugs/g26-restart-abandons-recovery.md)
+- [G27: A backup of a stopped gateway skipped the outage guard](bugs/g27-cold-backup-executes-twice.md)
+- [G28: After a kill, a cancel ended a later order](bugs/g28-earlier-cancel-ends-later-order.md)
+- [G30: ccxt read unknown quantities in lists as zero](bugs/g30-ccxt-reads-null-as-zero.md)
+- [G31: An order that was modified and ended in a long outage had a wrong status](bugs/g31-recovery-guesses-status.md)
+- [G32: A recovered trade of another client had no order](bugs/g32-recovered-trade-has-no-order.md)
+- [G33: An `ACCOUNT_UPDATE` reported a transfer that nobody made](bugs/g33-margin-transfer-event.md)
+- [G34: A stream could miss events just after it opened](bugs/g34-stream-handshake-loses-events.md)
+- [G35: A restored gateway gave trades other ids](bugs/g35-restore-lowers-trade-ids.md)
+- [G36: A filled order was denied by its `chainOrderId`](bugs/g36-chain-order-id-denied.md)
+- [G37: A gateway that reconnected in a halt showed a filled order as open](bugs/g37-reconnect-in-halt.md)
+- [G38: A retry could execute after a cancel of its name had failed](bugs/g38-unlisted-retry.md)
+- [G39: A gateway that resumed from a pause showed a filled order as open](bugs/g39-paused-gateway-serves-old-state.md)
+- [G40: A live gateway served an old mark as fresh](bugs/g40-old-mark-served-as-fresh.md)
+- [G41: `availableBalance` counted collateral that a paused position holds](bugs/g41-available-balance-ignores-held-collateral.md)
+- [G42: A gateway with at most a third of stake reachable did not start](bugs/g42-no-start-with-one-validator.md)
+- [K1: an order was dropped although its leader kept the promise](bugs/k1-stream-wait.md)
+- [K2: A long outage lost trades and invented prices](bugs/k2-outage-loses-trades.md)
+- [K3: Orders stayed unknown in the gateway](bugs/k3-gateway-unknown-orders.md)
+- [K4: a resent order with a hashed or random id executed twice](bugs/k4-hashed-ids-forgotten.md)
+- [K5: One damaged record dropped the rest of its file](bugs/k5-damaged-journal-record.md)
+- [K6: A power loss forgot acknowledged orders](bugs/k6-power-loss-forgets-orders.md)
+- [K7: a damaged deposit queue became an empty one](bugs/k7-damaged-deposit-queue.md)
+- [K8: unwritten pages counted as stored](bugs/k8-failed-sync.md)
+- [K9: a live validator once lacked 7 heights](bugs/k9-seven-missing-heights.md)
+- [K10: a statement could lack its newest entries](bugs/k10-newest-entries.md)
+- [K11: an observer never fetched a missing body again](bugs/k11-missing-bodies.md)
+- [K12 (partly open): ages across a suspension or a restart in a halt](bugs/k12-age-after-suspension.md)
+- [K13: one validator decided a read, and could withhold a fill](bugs/k13-unproven-reads.md)
+- [K14: an unregistered account's refusal was reported as a drop](bugs/k14-unregistered-refusal.md)
+- [K15: a peer could pass a version 1 update off as padding](bugs/k15-version-1-padding.md)
+- [K16: losing 29% of stake stopped blocks (not reproduced)](bugs/k16-losing-29-percent-of-stake.md)
+- [K17: blocks once never resumed after a join](bugs/k17-halt-after-a-join.md)
+- [K18: slow links stopped blocks (partly open)](bugs/k18-slow-links-stop-blocks.md)
+- [K19: overload with many connections left orders unresolved](bugs/k19-overload-with-many-connections.md)
+- [K20: one trader can delay a block for everyone (open in part)](bugs/k20-one-order-stalls-execution.md)
+- [K21: orders were refused below capacity (partly open)](bugs/k21-refusals-below-capacity.md)
+- [K22: a lost gap kept a restarted validator unhealthy](bugs/k22-lost-gap-after-a-restart.md)
+- [K23: a validator that had left lacked its last epoch](bugs/k23-last-epoch.md)
+- [K24: four limits of the network code](bugs/k24-network-library-limits.md)
+- [K25: The API secret could stay in the data directory](bugs/k25-secret-in-data-directory.md)
+- [K26: offences that escaped slashing](bugs/k26-offences-escape-slashing.md)
+- [K27: a retracted deposit attestation could be replayed](bugs/k27-retracted-attestation-replayed.md)
+- [K28 (partly open): SDKs trusted a departed validator set for two epochs](bugs/k28-departed-set.md)
+- [K29: what padding still shows (partly open)](bugs/k29-padding-leaks.md)
+- [K30: state and rights outlive the deposit that paid for them (open in part)](bugs/k30-exchange-state-outlives-deposit.md)
+- [K31: a faulty lane fails honest leaders' rounds (partly open)](bugs/k31-faulty-lane-fails-rounds.md)
+- [K32: `tls.key` alone got epoch secrets, and the operator token travelled in clear](bugs/k32-tls-key-gets-secrets.md)
+- [L1: byte rates near zero were accepted](bugs/l1-byte-rates-starve-the-node.md)
+- [L2: `tuvalo check` refused histories of release 0.1.0](bugs/l2-first-history-format.md)
+- [L3: a gateway order of release 0.3.0 executed twice](bugs/l3-counter-ids-execute-twice.md)
+- [L4: a position could open on a stale mark](bugs/l4-position-opens-on-a-stale-mark.md)
+- [O1: a pre-confirmed cancel lost to an order sent after the pre-confirmation](bugs/o1-cancel-loses-to-earlier-leader.md)
+- [O2: a delay of 1 s on every link stopped blocks](bugs/o2-long-delay-stops-blocks.md)
+- [O3: deferred orders lost their order of arrival after a failed round](bugs/o3-deferred-orders-lose-their-ranks.md)
+- [O4: unread replies took four times their limit](bugs/o4-unread-replies-exceed-limit.md)
+- [O5: an action behind a lost one was late, and could expire while it waited](bugs/o5-wait-behind-a-lost-action.md)
+- [O6: the slow-link limit never ended on distant validators](bugs/o6-slow-link-limit-never-ends.md)
+- [O7: the slow-link limit never ended with validators in two regions](bugs/o7-slow-link-limit-across-regions.md)
+- [O8: overlapping dials kept a halt going after its cause had ended](bugs/o8-redials-prolong-a-halt.md)
+- [O9: expired orders waited for a reply that was lost](bugs/o9-search-awaits-a-lost-reply.md)
+- [O10: a change of stakes stopped verification, and the chain halted](bugs/o10-new-stakes-stop-verification.md)
+- [S1: a client with no account locked every trader out](bugs/s1-login-pool.md)
+- [S2: a revoked key stayed logged in](bugs/s2-revoked-login.md)
+- [S3: a stolen key got its own revocation refused](bugs/s3-revocation-quota.md)
+- [S4: output counts showed when a dead-man switch fired](bugs/s4-output-counts-show-triggers.md)
+- [S5: the operator port buffered bodies without a token](bugs/s5-operator-port-buffers-bodies.md)
+- [S6: one account's waiting reads crowded out the others](bugs/s6-waiting-reads.md)
+- [S7: the feeder logged a source's API key](bugs/s7-feeder-logs-url.md)
+- [S8: a viewer key that others could read was accepted](bugs/s8-viewer-key-mode.md)
+- [S9: a dotted TOML key crashed disclosure verify](bugs/s9-dotted-toml-key.md)
+- [T1: the simulator judged only the promises that an SDK reported](bugs/t1-simulator-promises.md)
+- [T2: `tuvalo check` could not see K1](bugs/t2-audit-promises.md)
+- [T3: scenarios that had found failures were in no test](bugs/t3-lost-scenarios.md)
+- [T4: exceptions that were added to the simulator's checks after failing runs](bugs/t4-simulator-exceptions.md)
+- [T5: the withholding tests left the default configuration, and lost a timing](bugs/t5-withholding-tests.md)
+- [T6: the restart model had no lying validator](bugs/t6-lying-validator.md)
+- [T7: the link tests had been narrowed](bugs/t7-link-tests.md)
+- [T8: the audit could pass a wrong result](bugs/t8-audit-gaps.md)
+- [T9: tests that needed a fixed port to be free](bugs/t9-fixed-ports.md)
+- [V1: no drop proofs after a consensus key rotation](bugs/v1-drop-proofs-after-key-rotation.md)
+- [V2: late votes locked governance](bugs/v2-late-votes-lock-governance.md)
+- [V3: a market vote undid a passed change](bugs/v3-market-vote-reverts-change.md)
+- [V4: overlapping parameter votes split](bugs/v4-parameter-votes-split.md)
+- [V5: an older proposal undid a newer one](bugs/v5-older-proposal-undoes-newer.md)
+- [V6: a delisting ended a pause](bugs/v6-delisting-lifts-pause.md)
+- [V7: a validator claimed another's retired consensus key](bugs/v7-claimed-consensus-key.md)
+- [V8: an increase took a validator past a third](bugs/v8-stake-cap-at-one-boundary.md)
+- [V9: TLS rotations in one epoch halted the chain](bugs/v9-waiting-tls-rotation-halts-chain.md)
+- [V10: a cut-off validator counted as ready](bugs/v10-presence-survives-rotation.md)
+- [V11: a jailed node said that it was active](bugs/v11-jailed-node-reports-active.md)
+- [V12: TLS rotations locked out clients that start from the genesis](bugs/v12-tls-rotation-locks-out-clients.md)
+- [V13: a TLS rotation silently disconnected verifiers](bugs/v13-tls-rotation-disconnects-verifiers.md)
+- [V14: a minority of fast clocks stepped block time at a restart](bugs/v14-minority-clocks-step-at-restart.md)
+- [V15: a retired consensus key can still get its validator slashed (open)](bugs/v15-retired-key-still-slashes.md)
+- [V16: a vanished firm degraded `tuvalo status` for good](bugs/v16-vanished-firm-degrades-status.md)
+- [V17: the steps of a consensus key rotation could halt the chain](bugs/v17-consensus-rotation-steps-halt.md)
+- [V18: resuming a market settled it at the mark that its pause had kept](bugs/v18-resume-settles-at-kept-mark.md)
+- [V19: votes that became a quorum at a boundary did not pass](bugs/v19-quorum-after-set-change.md)
+- [V20: some late votes failed, or opened another proposal](bugs/v20-late-vote-fails-or-opens.md)
+- [V21: a validator that missed TLS key requests refused the peers that had switched](bugs/v21-early-tls-switch-halts-chain.md)
+- [V22: a firm's own node never showed its TLS rotation as in force](bugs/v22-own-node-hides-tls-rotation.md)
+- [V23: a TLS rotation and one crash halted the chain](bugs/v23-tls-rotation-and-crash-halt-chain.md)
+- [V24: stake was released within a raised evidence window](bugs/v24-raised-window-outlasts-unbonding.md)
+- [V25: a copied data directory signed with the retained key](bugs/v25-retained-key-signs-twice.md)
+- [V26: the recount passed a proposal that its voters had replaced](bugs/v26-recount-passes-superseded-proposal.md)
+- [V27: two validators with retired TLS keys could not connect](bugs/v27-late-tls-switches-halt-chain.md)
+- [V28: the recount passed a mistyped proposal that was newer than the correct one](bugs/v28-newer-typo-still-passes.md)
+- [V29: a second TLS key change disconnected a node that had not switched](bugs/v29-second-tls-key-change.md)
+- [V30: `resume` did not retract a vote to delist or settle](bugs/v30-resume-retracts-no-closure.md)
+- [V31: a slashed validator's open votes still counted](bugs/v31-slashed-validator-keeps-votes.md)
+- [V32: admission votes outlasted their candidate](bugs/v32-admission-votes-outlast-candidate.md)
+- [V33: a validator could publish the address 0.0.0.0](bugs/v33-wildcard-address.md)
+- [V34: the feeder fed a frozen price after a suspension](bugs/v34-feeder-clock-stops.md)
+- [V35: a TLS rotation stopped the firm's price feed](bugs/v35-late-tls-restart-stops-feeder.md)
+- [V36: readers of public history stopped the price feed](bugs/v36-history-readers-stop-feeder.md)
+- [V37: `use-retained-key` was ignored if root had created it](bugs/v37-consent-file-of-another-user.md)
+- [V38: `tuvalo status` called an old validator set healthy](bugs/v38-status-of-an-old-set.md)
+- [V39: a market that was paused under version 2 settled at its wrong mark under version 3](bugs/v39-settlement-ignores-version-2-pause.md)
+- [V40: votes of version 2 outlived a correction under version 3](bugs/v40-version-2-votes-outlive-correction.md)
+- [V41: two price sources with one URL were never found frozen](bugs/v41-sources-share-freshness.md)
+- [V42: a partial partition stopped prices and deposits while blocks went on](bugs/v42-partial-partition-stops-prices.md)
+- [V43: votes to resume from before a settlement passed cancelled it](bugs/v43-old-resume-cancels-settlement.md)
+- [V44: a frozen first price was fed if its timestamp lay in the future](bugs/v44-feeder-trusts-future-timestamp.md)
+- [W1: The ticket executed a resent order twice](bugs/w1-ticket-repeats-order.md)
+- [W2: The error of a repeated request was shown as a refusal](bugs/w2-browser-repeats-request.md)
+- [W3: An unresolved id swallowed a later order](bugs/w3-unresolved-id-swallows-order.md)
+- [W4: An order without an outcome was listed as open](bugs/w4-pending-order-shown-open.md)
+- [W5: A partial close looked unfilled, and its retry went short](bugs/w5-partial-close.md)
+- [W6: the trading page misreported a gateway that restarted in a halt](bugs/w6-gateway-restarted-in-a-halt.md)
+- [W7: The ticket and recent orders were stale or unclear](bugs/w7-ticket-and-recent-orders.md)
+- [W8: a paused upstream showed as a halt](bugs/w8-paused-upstream.md)
+- [W9: the explorer's rates and statuses spanned a halt](bugs/w9-rates-across-a-halt.md)
+- [W10: an observer restarted in a halt said "Catching up"](bugs/w10-restart-in-a-halt.md)
+- [W11: the explorer showed a small validator as dead, and no jailed one](bugs/w11-small-and-jailed-validators.md)
+- [W12: the explorer answered a link or search with another block](bugs/w12-links-and-taps.md)
+- [W13: the explorer showed an old price, and an old chain's blocks](bugs/w13-old-prices-and-blocks.md)
+- [W20: The page took an earlier order for the outcome of a later one](bugs/w20-earlier-order-shown-as-outcome.md)
+- [W21: A reduce-only order was confirmed by an earlier plain one](bugs/w21-retry-with-other-options.md)
+- [W22: The page said "No open orders" although it had not read them](bugs/w22-unread-orders-shown-as-none.md)
+- [X1: a price gap in two markets killed every validator](bugs/x1-overdrawn-budget.md)
+- [X2: the insurance fund went negative, and no later snapshot loaded](bugs/x2-negative-fund.md)
+- [X2: snapshots that could not be loaded replaced those that could](bugs/x2-unloadable-snapshots.md)
+- [X3: profit that nobody could pay was withdrawn in the block of a gap](bugs/x3-withdrawal-before-deleveraging.md)
+- [X4: a winner passed its position to a thin account before deleveraging](bugs/x4-position-evades-deleveraging.md)
+- [X5: a paused market's wrong price liquidated through cross margin](bugs/x5-paused-mark-liquidates.md)
+- [X6: a short withdrew the profit of a paused market's wrong price](bugs/x6-paused-profit-withdrawn.md)
+- [X7: a paused market's wrong price backed trades elsewhere](bugs/x7-paused-profit-backs-trades.md)
+- [X8: a paused market charged funding on its wrong price](bugs/x8-paused-funding.md)
+- [X9: a fill moved an isolated position's loss to the cross balance](bugs/x9-isolated-loss-charges-cross.md)
+- [X10: settling one market liquidated a solvent account in another](bugs/x10-settlement-liquidates-other-market.md)
+- [X11: a position of 10 USD set the funding rate](bugs/x11-funding-counts-unfillable-depth.md)
+- [X12: an id of a counter filled twice](bugs/x12-client-order-id-reused.md)
+- [X13: a stall lost the order of arrival](bugs/x13-ranks-in-a-stall.md)
+- [X14: quotes were refused far below the quota](bugs/x14-work-estimate.md)
+- [X15: a second cancel did not block its id for 40 blocks](bugs/x15-repeated-cancel.md)
+- [X16: a transfer to isolated margin evaded auto-deleveraging](bugs/x16-isolated-transfer-evades-deleveraging.md)
+- [X17: one-lot orders kept a liquidation from ending](bugs/x17-one-lot-orders-stall-liquidation.md)
+- [X18: one account's withdrawals of 1 USD got everyone else's refused](bugs/x18-withdrawal-queue-monopoly.md)
+- [X19: a gap in one market emptied a trader of another](bugs/x19-gap-deleverages-unmoved-market.md)
+- [X20: a paused position hid a bankrupt account's deficit](bugs/x20-paused-position-hides-deficit.md)
+- [X21: many deposits to one unregistered account stalled execution](bugs/x21-held-deposits-stall-execution.md)
+- [X22: a resent order split the validators' results after a restart](bugs/x22-id-buffer-splits-results.md)
+- [X23: a pause kept a wrong mark, and its profit was withdrawn](bugs/x23-pause-keeps-wrong-mark.md)
+- [X24: unpaid profit left through a hedged winner](bugs/x24-hedged-winner-passes-profit.md)
+- [X25: an unpaid deficit fell on a small position in an unmoved market](bugs/x25-unpaid-deficit-charges-unmoved-market.md)
+- [X26: a loss just before a pause hid a deficit](bugs/x26-loss-before-pause-hides-deficit.md)
+- [X27: a resumed market traded at its kept mark](bugs/x27-resume-uses-kept-mark.md)
+- [X28: the slower of two interleaved counters is refused](bugs/x28-interleaved-counters-refused.md)
+- [X29: a paused position of 20 USD hid an unpaid deficit](bugs/x29-unpaid-deficit-hides-behind-pause.md)
+- [X30: a paused loss hid a deficit when a gap took back a profit](bugs/x30-returned-profit-in-pause.md)
+- [X31: a kept wrong mark hides a loss](bugs/x31-kept-mark-hides-loss.md)
+- [X32: a liquidation fired an entry stop in a suspended market](bugs/x32-entry-stop-evades-deleveraging.md)
+- [X33: a resumption without a price released the reserve of a wrong mark](bugs/x33-resume-releases-reserve.md)
+- [X34: a paused market's traders paid for another market's loss](bugs/x34-kept-profit-hides-other-loss.md)
+- [X35: a withdrawal cancelled the stops of a solvent position](bugs/x35-withdrawal-cancels-stops.md)
+- [X36: one of two evenly spaced counters lost its ids](bugs/x36-evenly-spaced-counters.md)
+- [X37: orders filled after their dead-man switch](bugs/x37-orders-fill-after-the-switch.md)
+- [X38: a bankrupt account's stop moved its deficit to an unmoved market](bugs/x38-stop-moves-deficit.md)
+- [X39: a bankrupt winner realized profit that nobody could pay](bugs/x39-bankrupt-winner-realizes-profit.md)
+- [X40: a paused market's traders still paid for another market's loss](bugs/x40-closed-loss-falls-on-paused-market.md)
+- [X41: a due stop was cancelled without firing](bugs/x41-due-stop-cancelled.md)
+- [X42: a stop spent profit that a bankrupt account could not pay](bugs/x42-safe-close-spends-reserve.md)
+- [X43: an announced settlement price let anyone take the insurance fund](bugs/x43-announced-settlement.md)
+- [X44: collateral that a stale or paused position held back left through a trade](bugs/x44-held-collateral-leaves-by-trade.md)
+- [X45: the fund pays a trader's own bid on a thin book (open)](bugs/x45-fund-pays-own-bid.md)
+- [X46: a replaced settlement's price stayed reserved](bugs/x46-replaced-settlement-keeps-reserve.md)
+- [X47: a settlement that passed during a pause reserved nothing](bugs/x47-paused-settlement-has-no-reserve.md)
+- [X48: a settlement's reserve can cancel a stop in another market (partly fixed)](bugs/x48-reserve-cancels-stop.md)
