@@ -6,6 +6,7 @@ set(TUVALO_SANITIZE "" CACHE STRING "Value for -fsanitize=, such as address,unde
 
 include(cmake/compiler.cmake)
 include(cmake/dependencies.cmake)
+include(cmake/precompiled_headers.cmake)
 include(cmake/targets.cmake)
 
 file(GLOB library_lists CONFIGURE_DEPENDS src/*/*/CMakeLists.txt)
@@ -18,5 +19,6 @@ foreach(list_file IN LISTS library_lists test_lists)
   cmake_path(GET list_file PARENT_PATH directory)
   add_subdirectory(${directory})
 endforeach()
+tuvalo_use_precompiled_headers(.)
 
 include(cmake/install.cmake)

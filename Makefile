@@ -79,8 +79,11 @@ simulate:
 	@cmake --build build/release -j $(JOBS) --target simulate
 	build/release/bin/simulate --layer $(LAYER) --seed $(SEED) --count $(COUNT) --jobs $(JOBS) $(if $(VERBOSE),--verbose)
 
-lint: build-tests
-	@scripts/install-packages lint
+# clang-tidy cannot read g++'s precompiled headers, so it gets a configuration without them.
+lint: typescript
+	@scripts/install-packages build test lint
+	@$(CONFIGURE) -B build/lint -DTUVALO_TESTS=ON -DCMAKE_DISABLE_PRECOMPILE_HEADERS=ON
+	scripts/write-journal-index | diff journal/README.md -
 	JOBS=$(JOBS) scripts/lint
 	npm run --silent lint
 
