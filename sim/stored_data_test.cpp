@@ -1,6 +1,4 @@
 // Directed scenarios on whole validators: what was stored survives damage, changes of the set and forks.
-#include <gtest/gtest-spi.h>
-
 #include "sim/cluster_testing.hpp"
 #include "sim/operators.hpp"
 #include "storage/damage_testing.hpp"
@@ -111,40 +109,30 @@ TEST_F(StoredData, PricesAndDepositsContinueInAPartialPartition) {
 }
 
 // The parameter is whether the sync ports are blocked.
-class SilentLegacyPeers : public StoredData, public testing::WithParamInterface<bool> {
- protected:
-  // Returns whether blocks resume although no peer answers the comparison.
-  bool restart_without_fork_replies(bool is_sync_blocked) {
-    start({.epoch_blocks = 10'000, .protocol_version = 2});
-    Bytes legacy_greeting = protocol::make_version_greeting();
-    const Bytes range = encode(protocol::VersionRange{2, 2});
-    std::ranges::copy_backward(range, legacy_greeting.end());
-    for (Host& host : cluster->hosts) {
-      cluster->fabric.edit_conditions(host.id).filter = [legacy_greeting, is_sync_blocked](
-                                                            HostId, uint16_t server_port,
-                                                            const net::SharedFrame& frame) -> net::SharedFrame {
-        if (is_sync_blocked && server_port == sync_port) return nullptr;
-        if (*frame == protocol::make_version_greeting()) return std::make_shared<const Bytes>(legacy_greeting);
-        return holds_message<catch_up::Message, catch_up::ForkCheckReply>(*frame, server_port) ? nullptr : frame;
-      };
-      cluster->kill(host);
-    }
-    const Height height = cluster->checker.get_finalized_height();
-    cluster->start_all();
-    return wait_until([&] { return cluster->checker.get_finalized_height() > height + 10; });
+class SilentPeers : public StoredData, public testing::WithParamInterface<bool> {};
+
+TEST_P(SilentPeers, AreNotTrustedUntilTheyAnswerTheForkCheck) {
+  start({.epoch_blocks = 10'000});
+  const auto are_replies_lost = std::make_shared<bool>(true);
+  for (Host& host : cluster->hosts) {
+    cluster->fabric.edit_conditions(host.id).filter = [are_replies_lost, is_sync_blocked = GetParam()](
+                                                          HostId, uint16_t server_port,
+                                                          const net::SharedFrame& frame) -> net::SharedFrame {
+      if (is_sync_blocked && server_port == sync_port) return nullptr;
+      const bool is_reply = holds_message<catch_up::Message, catch_up::ForkCheckReply>(*frame, server_port);
+      return is_reply && *are_replies_lost ? nullptr : frame;
+    };
+    cluster->kill(host);
   }
-};
-
-TEST_P(SilentLegacyPeers, AreTrustedOnlyWithoutASyncConnection) {
-  EXPECT_EQ(restart_without_fork_replies(GetParam()), GetParam());
+  const Height height = cluster->checker.get_finalized_height();
+  const auto has_resumed = [&] { return cluster->checker.get_finalized_height() > height + 10; };
+  cluster->start_all();
+  EXPECT_FALSE(wait_until(has_resumed));
+  *are_replies_lost = false;
+  EXPECT_TRUE(wait_until(has_resumed));
 }
 
-TEST_F(SilentLegacyPeers, KnownIssueD10APeerBehindABlockedSyncPortIsTrusted) {
-  const bool is_trusted = restart_without_fork_replies(true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_trusted) << "D10: the branches were not compared", "D10: ");
-}
-
-INSTANTIATE_TEST_SUITE_P(StoredData, SilentLegacyPeers, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(StoredData, SilentPeers, testing::Bool());
 
 // The parameter is a file, or a directory whose files are all damaged.
 class DamagedFile : public StoredData, public testing::WithParamInterface<std::string> {};

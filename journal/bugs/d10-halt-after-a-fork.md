@@ -16,6 +16,9 @@ now travels with the votes, and does not wait behind downloads. So from protocol
 
 **Third fix.** Version 2 kept the timeout for every peer. It now applies only to a peer whose greeting is that of release 0.4.0, and only while it has no connection on the sync port. That release answers
 nowhere else, so without the timeout a blocked port would halt a rolling install. `StoredData/SilentLegacyPeers` and `ForkCheck.ASilentPeerIsClearedOnlyIfItsAnswerCannotArrive`, which was the expected failure, cover both cases. The first fails if a connected peer gets the timeout.
-What remains is `SilentLegacyPeers.KnownIssueD10APeerBehindABlockedSyncPortIsTrusted`, which is expected to fail.
+
+
+**Closed** with protocol version 4, which speaks to no earlier release. The timeout, the detection of 0.4.0's greeting and `set_peer_unreachable` are deleted, so only an answer clears a peer.
+`StoredData/SilentPeers.AreNotTrustedUntilTheyAnswerTheForkCheck` (sync ports open and blocked) succeeds the expected failure, and `ForkCheck.APeerIsClearedOnlyByItsAnswer` the ledger's test.
 
 **Cost.** A restart takes one more round trip, and up to 300 ms more toward a peer that has not met the validator since its own start.

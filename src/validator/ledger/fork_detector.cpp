@@ -16,9 +16,6 @@ constexpr Duration not_stored_delay = 2s;
 // Per snapshot and peer. It is far below the length of a peer's queue of requests.
 constexpr size_t max_pending_query_count = 8;
 constexpr Duration contact_retry_interval = 40ms;
-// A peer whose answers cannot arrive counts as agreeing after this long, so that a blocked port does not halt the
-// chain.
-constexpr Duration contact_timeout = 1s;
 // A validator whose chain has advanced lets a returning peer compare first, so that a fork stops only that peer.
 constexpr Duration contact_delay = 300ms;
 
@@ -42,27 +39,13 @@ bool ForkDetector::is_peer_cleared(ValidatorIndex peer) {
   const Instant now = context_.clock.get_now();
   const Contact contact{certified_height_ > initial_height_ ? now + contact_delay : now,
                         initial_height_ == Height(0) ? Answer::not_stored : Answer::none};
-  return is_contact_cleared(peer, contacts_.try_emplace(peer, contact).first->second, now);
-}
-
-bool ForkDetector::is_contact_cleared(ValidatorIndex peer, const Contact& contact, Instant now) const {
-  if (contact.answer != Answer::none) return contact.answer != Answer::different;
-  const auto deadline = contact_deadlines_.find(peer);
-  return deadline != contact_deadlines_.end() && now >= deadline->second;
-}
-
-void ForkDetector::set_peer_unreachable(ValidatorIndex peer, bool is_unreachable) {
-  if (is_unreachable) {
-    contact_deadlines_.try_emplace(peer, context_.clock.get_now() + contact_timeout);
-  } else {
-    contact_deadlines_.erase(peer);
-  }
+  return contacts_.try_emplace(peer, contact).first->second.is_cleared();
 }
 
 void ForkDetector::query_new_peers(Instant now) {
   for (auto& [peer, contact] : contacts_) {
     const PeerStatus* status = context_.peers.find_status(peer);
-    if (is_contact_cleared(peer, contact, now) || now < contact.query_at || status == nullptr) continue;
+    if (contact.is_cleared() || now < contact.query_at || status == nullptr) continue;
     contact.query_at = now + contact_retry_interval;
     // Blocks whose results were not synced are known before they are certified again.
     const std::vector<Height> known_heights =

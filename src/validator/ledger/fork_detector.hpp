@@ -28,7 +28,6 @@ class ForkDetector {
   bool try_confirm_snapshot(const catch_up::SnapshotOffer& offer);
   // False from the first call for `peer` until its chain has been compared with this one.
   bool is_peer_cleared(protocol::ValidatorIndex peer);
-  void set_peer_unreachable(protocol::ValidatorIndex peer, bool is_unreachable);
   void on_tick();
   void on_reply(protocol::ValidatorIndex peer, const catch_up::ForkCheckReply& reply);
 
@@ -44,9 +43,10 @@ class ForkDetector {
   struct Contact {
     Instant query_at;
     Answer answer = Answer::none;  // the latest
+
+    bool is_cleared() const { return answer == Answer::same || answer == Answer::not_stored; }
   };
 
-  bool is_contact_cleared(protocol::ValidatorIndex peer, const Contact& contact, Instant now) const;
   void query_new_peers(Instant now);
   void send_query(protocol::ValidatorIndex peer, protocol::Height height);
   bool try_confirm_height(protocol::ValidatorIndex peer, protocol::Height height);
@@ -61,7 +61,6 @@ class ForkDetector {
   std::map<std::pair<protocol::ValidatorIndex, protocol::Height>, Query> queries_;
   protocol::Height initial_height_;  // the highest certified one at the start
   std::map<protocol::ValidatorIndex, Contact> contacts_;
-  std::map<protocol::ValidatorIndex, Instant> contact_deadlines_;  // of the peers that cannot answer
   Instant poll_at_{};
   size_t poll_count_ = 0;
 };

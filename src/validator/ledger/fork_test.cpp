@@ -268,21 +268,21 @@ TEST_F(ForkTest, KnownIssueD32AFinalBlockWithoutAncestorsIsComparedWithAShorterB
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_joined) << "D32: the validator executed the other branch", "D32: ");
 }
 
-TEST(ForkCheck, ASilentPeerIsClearedOnlyIfItsAnswerCannotArrive) {
-  for (const ProtocolVersion version : {2, 3}) {
-    TestCluster cluster(100, version);
-    cluster.run_to_height(40);
-    cluster.filter_message = [](ValidatorIndex, ValidatorIndex, Message& message) {
-      return std::holds_alternative<ForkCheckReply>(message) ? std::nullopt : std::optional<Duration>(1ms);
-    };
-    TestValidator& validator = cluster.validators[3];
-    validator.kill();
-    validator.start();
-    const auto is_cleared = [&] { return validator.ledger->is_peer_cleared(0); };
-    EXPECT_FALSE(cluster.run_until(is_cleared, 3s));
-    validator.ledger->set_peer_unreachable(0, true);
-    EXPECT_TRUE(cluster.run_until(is_cleared, 3s));
-  }
+TEST(ForkCheck, APeerIsClearedOnlyByItsAnswer) {
+  TestCluster cluster(100);
+  cluster.run_to_height(40);
+  bool are_replies_lost = true;
+  cluster.filter_message = [&](ValidatorIndex, ValidatorIndex, Message& message) {
+    const bool is_lost = are_replies_lost && std::holds_alternative<ForkCheckReply>(message);
+    return is_lost ? std::nullopt : std::optional<Duration>(1ms);
+  };
+  TestValidator& validator = cluster.validators[3];
+  validator.kill();
+  validator.start();
+  const auto is_cleared = [&] { return validator.ledger->is_peer_cleared(0); };
+  EXPECT_FALSE(cluster.run_until(is_cleared, 6s));
+  are_replies_lost = false;
+  EXPECT_TRUE(cluster.run_until(is_cleared, 3s));
 }
 
 }  // namespace

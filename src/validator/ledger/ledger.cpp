@@ -160,9 +160,6 @@ void Ledger::stop_at_fork(Height height, const Hash& own_hash, const Hashed<Bloc
 }
 void Ledger::remember_final_block(const Hashed<Block>& block) { service_->get_fork_detector().add_block(block); }
 bool Ledger::is_peer_cleared(ValidatorIndex peer) { return service_->get_fork_detector().is_peer_cleared(peer); }
-void Ledger::set_peer_unreachable(ValidatorIndex peer, bool is_unreachable) {
-  service_->get_fork_detector().set_peer_unreachable(peer, is_unreachable);
-}
 void Ledger::add_history(Height last_height, Bytes encoding) {
   service_->get_history_repairer().store_history(
       {{HistoryPart::results, last_height, max_history_height_count}, std::move(encoding)});

@@ -100,8 +100,6 @@ class Ledger {
   void remember_final_block(const protocol::Hashed<protocol::Block>& block);
   // Call it for each message. While it is false the peer may be on another branch, so no proof may pass to or from it.
   bool is_peer_cleared(protocol::ValidatorIndex peer);
-  // For a peer that votes, but has no connection for its answer to the comparison. It is cleared after a timeout.
-  void set_peer_unreachable(protocol::ValidatorIndex peer, bool is_unreachable);
   // Takes untrusted, encoded HeightHistory values from `last_height` downwards, for a gap that ends there.
   void add_history(protocol::Height last_height, Bytes encoding);
   // For a contradiction that consensus found. `other_block` is of `height` or of the next.

@@ -60,14 +60,6 @@ void ValidatorCore::on_peer_message(protocol::ValidatorIndex sender, transport::
   std::visit(route, message);
 }
 
-// Release 0.4.0 answers a fork check only on the sync mesh.
-void ValidatorCore::on_legacy_connection(bool is_live_mesh, protocol::ValidatorIndex peer, bool is_connected) {
-  std::set<protocol::ValidatorIndex>& peers = is_live_mesh ? live_legacy_peers_ : bulk_legacy_peers_;
-  peers.erase(peer);
-  if (is_connected) peers.insert(peer);
-  ledger_->set_peer_unreachable(peer, live_legacy_peers_.contains(peer) && !bulk_legacy_peers_.contains(peer));
-}
-
 void ValidatorCore::on_tick(Instant due_time) {
   const Instant now = clock_.get_now();
   metrics_.observe(Stage::core_delay, now - due_time);

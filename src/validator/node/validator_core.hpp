@@ -70,7 +70,6 @@ class ValidatorCore final : public Validator, private ledger::Host {
   void on_fatal_error(const Error& error) override { environment_.on_fatal_error(error); }
 
   void on_peer_message(protocol::ValidatorIndex sender, transport::PeerMessage message);
-  void on_legacy_connection(bool is_live_mesh, protocol::ValidatorIndex peer, bool is_connected);
   void create_order_services(const ledger::RecoveredLedger& recovered);
   void on_tick(Instant due_time);
   void on_finalized(const protocol::BlockPtr& block);
@@ -135,9 +134,6 @@ class ValidatorCore final : public Validator, private ledger::Host {
   std::optional<Instant> progress_time_;
   Instant backlog_end_time_;  // of the orders that arrived during the latest stall
   std::map<protocol::PublicKey, protocol::PublicKey> requested_consensus_keys_;  // by the key in force
-  // The peers of release 0.4.0 that are connected on each mesh.
-  std::set<protocol::ValidatorIndex> live_legacy_peers_;
-  std::set<protocol::ValidatorIndex> bulk_legacy_peers_;
   FormerMembers former_members_;
   bool is_former_member_ = false;  // or not yet a member
   bool lacks_history_ = false;

@@ -107,7 +107,6 @@ Result<> ValidatorCore::create_services(const ledger::RecoveredLedger& recovered
   const auto previous_identity = earlier_identities.empty() ? std::nullopt : std::optional(earlier_identities.front());
   live_options.previous_identity = previous_identity;
   live_options.on_connection_lost = [this](protocol::ValidatorIndex peer) { consensus_->on_connection_lost(peer); };
-  live_options.on_legacy_connection = std::bind_front(&ValidatorCore::on_legacy_connection, this, true);
   live_transport_.emplace(core_, peer_loops, clock_, std::move(live_options),
                           [this](protocol::ValidatorIndex sender, transport::PeerMessage message) {
                             consensus_->get_consensus().on_peer_activity(clock_.get_now(), sender);
@@ -119,9 +118,7 @@ Result<> ValidatorCore::create_services(const ledger::RecoveredLedger& recovered
                                                  .address_field = &protocol::ValidatorAddresses::sync,
                                                  .silence_timeout = bulk_silence_timeout,
                                                  .consensus_keys = config_.consensus_keys,
-                                                 .previous_identity = previous_identity,
-                                                 .on_legacy_connection = std::bind_front(
-                                                     &ValidatorCore::on_legacy_connection, this, false)},
+                                                 .previous_identity = previous_identity},
                           on_message);
   context_.emplace(config_, runtime, clock_, environment_.file_system, environment_.random, core_, compute_,
                    *live_transport_, peers_, *ledger_, metrics_, environment_.on_fatal_error);

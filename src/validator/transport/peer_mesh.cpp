@@ -24,13 +24,6 @@ constexpr Duration dial_timeout = 10s;
 // otherwise keep a congested network full.
 constexpr size_t backoff_dial_count = 16;
 
-// Whether `frame` is the greeting of release 0.4.0, which ends with its version range.
-bool is_legacy_greeting(ByteView frame) {
-  const Bytes range = encode(protocol::VersionRange{2, 2});
-  return frame.size() == protocol::make_version_greeting().size() &&
-         std::ranges::equal(frame.last(range.size()), range);
-}
-
 }  // namespace
 
 void PeerPolicy::add_retired_keys(const protocol::Committee& previous, const protocol::Committee& next) {
@@ -213,8 +206,6 @@ void PeerMesh::on_greeting(Peer& peer, ByteView frame) {
   }
   peer.is_unconfirmed = false;
   peer.silence = {};
-  peer.is_legacy = is_legacy_greeting(frame);
-  if (peer.is_legacy) options_.on_legacy_connection(peer.index, true);
 }
 
 // A thief of the retired key must not even displace the peer's connection.
@@ -275,7 +266,6 @@ void PeerMesh::set_connection(Peer& peer, net::ConnectionPtr connection) {
   peer.is_unconfirmed = true;
   peer.is_paused = false;
   peer.silence = {};
-  if (std::exchange(peer.is_legacy, false)) options_.on_legacy_connection(peer.index, false);
 }
 
 void PeerMesh::send(std::span<const protocol::ValidatorIndex> recipients, const net::SharedFrame& frame,

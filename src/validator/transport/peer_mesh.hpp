@@ -31,9 +31,6 @@ struct MeshOptions {
   std::vector<crypto::SigningKey> consensus_keys{};
   // For dialling a peer that refuses `identity`, because it has not seen the request for that key.
   std::optional<net::TlsIdentity> previous_identity{};
-  // Called on the mesh's loop when a connection to a peer of release 0.4.0 starts or ends.
-  std::function<void(protocol::ValidatorIndex peer, bool is_connected)> on_legacy_connection =
-      [](protocol::ValidatorIndex, bool) {};
 };
 
 struct PeerPolicy {
@@ -126,7 +123,6 @@ class PeerMesh {
     FrameCharge::Total charged_byte_count = std::make_shared<std::atomic<size_t>>();
     bool is_unconfirmed = false;  // no greeting with a common protocol version has arrived yet
     bool is_paused = false;
-    bool is_legacy = false;         // `connection` leads to release 0.4.0
     bool refuses_identity = false;  // the last connection that was dialled with it closed before a greeting
     // Advanced by ticks rather than read from the clock, so that a pause of this process is not a peer's silence.
     Duration silence{};

@@ -26,9 +26,6 @@ PeerTransport::PeerTransport(net::Loop& core, const std::vector<net::Loop*>& mes
     deliver_inbox(get_shard(peer));
     core_.post([this, peer] { options_.on_connection_lost(peer); });
   };
-  mesh_options.on_legacy_connection = [this](protocol::ValidatorIndex peer, bool is_connected) {
-    core_.post([this, peer, is_connected] { options_.on_legacy_connection(peer, is_connected); });
-  };
   for (net::Loop* loop : mesh_loops) {
     shards_.emplace_back(*loop).mesh.emplace(*loop, clock, mesh_options,
                                              std::bind_front(&PeerTransport::on_frame, this));
