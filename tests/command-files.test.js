@@ -11,6 +11,7 @@ import { Devnet, runTuvalo, runTuvaloToExit, waitUntil } from "./harness/devnet.
 let devnet;
 let nodes;
 let descriptorCommand;
+let constantPriceServer;
 
 const getPath = (name) => join(devnet.scratchDirectory, name);
 
@@ -28,13 +29,17 @@ async function startServer(context, handleRequest) {
   return `http://127.0.0.1:${server.address().port}`;
 }
 
-/** Returns the command line of one round with one source. */
+/** Returns the command line of one round that needs the source at `url`, whose price lies between two constant ones. */
 async function configureFeeder(name, url, priceKeys = "", feederKeys = "", validator = nodes.validators[0]) {
+  const formatConstantSource = (price) =>
+    `[[sources]]\nname = "constant-${price}"\nurl = "http://127.0.0.1:${constantPriceServer.address().port}/${price}"\n` +
+    'prices = [{ market = "BTCUSDC", pointer = "/price", max_unchanged_ms = 0 }]';
   const lines = [
     `validator_url = "${validator.http_url}"`,
     `operator_url = "${validator.operator_url}"`,
     `token_file = "${devnet.directory}/validator-${validator.index}/keys/operator.token"`,
-    `source_timeout_ms = 4000\n${feederKeys}`,
+    `source_timeout_ms = 4000\nmin_source_count = 3\n${feederKeys}`,
+    ...[99_900, 100_100].map(formatConstantSource),
     `[[sources]]\nname = "example"\nurl = "${url}"`,
     `[[sources.prices]]\nmarket = "BTCUSDC"\npointer = "/price"\n${priceKeys}`,
   ];
@@ -43,6 +48,8 @@ async function configureFeeder(name, url, priceKeys = "", feederKeys = "", valid
 }
 
 before(async () => {
+  constantPriceServer = createServer(({ url }, response) => response.end(`{"price": ${url.slice(1)}}`));
+  await once(constantPriceServer.listen(0, "127.0.0.1").unref(), "listening");
   devnet = await Devnet.start("--traders", 20, "--markets", 1, "--proof-profile", "none");
   nodes = await devnet.readNodes();
   await runTuvalo("keygen", "--dir", getPath("keys"));
@@ -172,7 +179,7 @@ test("S7: the feeder's errors hold no part of a source's URL beyond its host", a
     `${origin}/s3cr3t/ `,
     origin.replace("//", "//user:s3cr3t@"),
   ]) {
-    const errors = await assertFailure(await configureFeeder("secret.toml", url), /source example|sources\[0\]\.url/);
+    const errors = await assertFailure(await configureFeeder("secret.toml", url), /source example|sources\[2\]\.url/);
     assert.doesNotMatch(errors, /s3cr3t/);
   }
 });
@@ -233,7 +240,7 @@ test("C19: a first price without a timestamp is not fed unless it is declared co
 
 test("C19: feeders whose only source is frozen leave the mark stale", async (context) => {
   const url = await startServer(context, (_, response) =>
-    response.end(JSON.stringify({ price: 1, time: Date.now() - 86_400_000 })),
+    response.end(JSON.stringify({ price: 100_000, time: Date.now() - 86_400_000 })),
   );
   for (const validator of nodes.validators)
     await assertFailure(await configureFeeder("stale.toml", url, 'time_pointer = "/time"', "", validator), /frozen/);

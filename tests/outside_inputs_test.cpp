@@ -106,7 +106,8 @@ Path write_feeder_config(const Cluster& cluster, size_t index, const std::string
 TEST(OutsideInputsTest, FeedersSetTheMarkToTheMedianOfTheirSources) {
   const Cluster cluster;
   const std::map<std::string, std::string> replies{{"/text", R"({"price": "100.26"})"},
-                                                   {"/number", R"({"price": 99})"},
+                                                   {"/number", R"({"price": 99.5})"},
+                                                   {"/copy", R"({"price": 99.5})"},
                                                    {"/wild", R"({"price": 1e9})"},
                                                    {"/negative", R"({"price": "-4"})"},
                                                    {"/html", "<html>"},
@@ -147,13 +148,14 @@ TEST(OutsideInputsTest, FeedersSetTheMarkToTheMedianOfTheirSources) {
   }
   EXPECT_TRUE(wait_until(default_timeout, [&] { return get_mark(cluster) == 1'003; }));
 
-  // The source "wild" is frozen, so "number" alone sets the mark.
+  // The sources "text" and "wild" are frozen. With them, the median would stay at 100.3.
   feeders.clear();
   for (size_t index = 0; index < 3; ++index) {
-    const Path config = write_feeder_config(cluster, index, format_sources({"number"}) + format_sources({"wild"}, 1));
+    const Path config =
+        write_feeder_config(cluster, index, format_sources({"number", "copy"}) + format_sources({"text", "wild"}, 1));
     feeders.emplace_back(Arguments{"tuvalo", "oracle-feeder", "--config", config});
   }
-  EXPECT_TRUE(wait_until(default_timeout, [&] { return get_mark(cluster) == 990; }));
+  EXPECT_TRUE(wait_until(default_timeout, [&] { return get_mark(cluster) == 995; }));
 }
 
 }  // namespace

@@ -48,7 +48,10 @@ test("the feeder posts prices while the public listener does not answer", async 
   const lines = [
     `validator_url = "${url}"\noperator_url = "${url}"\ninterval_ms = 10`,
     `token_file = "${devnet.directory}/validator-0/keys/operator.token"`,
-    `[[sources]]\nname = "example"\nurl = "${url}"\nprices = [{ market = "BTCUSDC", pointer = "/price" }]`,
+    ...["a", "b"].map(
+      (name) =>
+        `[[sources]]\nname = "${name}"\nurl = "${url}/${name}"\nprices = [{ market = "BTCUSDC", pointer = "/price" }]`,
+    ),
   ];
   await writeFile(path, lines.join("\n"));
   const feeder = spawn(tuvaloProgram, ["oracle-feeder", "--config", path], { stdio: "ignore" });

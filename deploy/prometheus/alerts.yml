@@ -57,6 +57,20 @@ groups:
         annotations:
           summary: The price feed is down or has lost markets. Read the oracle feeder's log.
 
+      - alert: TuvaloOracleSourceFailed
+        expr: tuvalo_oracle_failed_sources > 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: A price source is down, rate limited, frozen or wrong. The oracle feeder's log names it.
+
+      - alert: TuvaloOracleMarketDegraded
+        expr: tuvalo_oracle_degraded_markets > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: A market has no agreed price, or no spare source. The oracle feeder's log names it.
+
       - alert: TuvaloRoundsTimingOut
         expr: rate(tuvalo_timed_out_rounds_total[1m]) > 0.05 * rate(tuvalo_rounds_total[1m])
         for: 2m

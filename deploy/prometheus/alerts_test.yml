@@ -122,6 +122,34 @@ tests:
 
   - interval: 5s
     input_series:
+      - series: tuvalo_oracle_failed_sources{job="tuvalo-validator",instance="healthy"}
+        values: 0x114 1x6
+      - series: tuvalo_oracle_failed_sources{job="tuvalo-validator",instance="failing"}
+        values: 0x40 1x80
+    alert_rule_test:
+      - alertname: TuvaloOracleSourceFailed
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: { job: tuvalo-validator, instance: failing, severity: warning }
+            exp_annotations:
+              summary: A price source is down, rate limited, frozen or wrong. The oracle feeder's log names it.
+
+  - interval: 5s
+    input_series:
+      - series: tuvalo_oracle_degraded_markets{job="tuvalo-validator",instance="healthy"}
+        values: 0x90 1x30
+      - series: tuvalo_oracle_degraded_markets{job="tuvalo-validator",instance="failing"}
+        values: 0x40 1x80
+    alert_rule_test:
+      - alertname: TuvaloOracleMarketDegraded
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: { job: tuvalo-validator, instance: failing, severity: warning }
+            exp_annotations:
+              summary: A market has no agreed price, or no spare source. The oracle feeder's log names it.
+
+  - interval: 5s
+    input_series:
       - series: tuvalo_timed_out_rounds_total{job="tuvalo-validator",instance="healthy"}
         values: 0+1x120
       - series: tuvalo_rounds_total{job="tuvalo-validator",instance="healthy"}

@@ -9,3 +9,5 @@
 **Test.** `PriceFreshnessTest.AFirstPriceWithAFutureTimestampCountsFromItsFirstChange` failed without the fix. The tester's script passes.
 
 **Cost.** The first price of a source whose clock is that far ahead waits for one change.
+
+**Second fix.** A model that read the code saw that a timestamp less than `max_unchanged_ms` ahead still dated the price. With a constant timestamp 30 s ahead, `--once` of release 0.5.0 fed a frozen price. Now no future timestamp dates a price, not even after its time has come. The same test has that case, and `AFutureTimestampDoesNotDateAPriceOnceItsTimeHasCome` the rest.

@@ -47,6 +47,7 @@ test("the .deb holds the program, the unit and the example configuration, and na
     "lib/systemd/system/tuvalo@.service",
     "usr/lib/sysusers.d/tuvalo.conf",
     "usr/share/tuvalo/config/validator.toml",
+    "usr/share/tuvalo/config/oracle-feeder.toml",
   ]) {
     await access(getPath("deb", file));
   }

@@ -185,6 +185,14 @@ void TomlSchema::bind(std::string_view key, bool& value) {
   });
 }
 
+void TomlSchema::bind(std::string_view key, double& value) {
+  bind_scalar(key, value, [&](const Scalar& scalar) -> Result<> {
+    if (!std::isfinite(std::get<double>(scalar))) return make_error("expected a finite number");
+    value = std::get<double>(scalar);
+    return {};
+  });
+}
+
 void TomlSchema::bind(std::string_view key, std::string& value) {
   bind_text(key, value, std::identity(), [](const std::string& text) -> Result<std::string> { return text; });
 }

@@ -26,6 +26,8 @@ class TomlSchema {
   virtual ~TomlSchema() = default;
 
   void bind(std::string_view key, bool& value);
+  // Refuses nan and inf.
+  void bind(std::string_view key, double& value);
   void bind(std::string_view key, std::string& value);
   // A relative path is relative to the file's directory.
   void bind(std::string_view key, Path& value);

@@ -134,8 +134,9 @@ void add_feeder_command(Command& root) {
     }
     const operator_tools::FeedRound round = TUVALO_TRY(operator_tools::feed_once(config));
     for (const std::string& price : round.prices) std::cout << price << '\n';
-    if (!round.problems.empty()) return make_error("{}", fmt::join(round.problems, "\n"));
-    return {};
+    if (round.problems.empty()) return {};
+    return make_error("{}",
+                      fmt::join(std::views::transform(round.problems, &operator_tools::FeedProblem::format), "\n"));
   };
 }
 

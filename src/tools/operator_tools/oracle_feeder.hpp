@@ -1,48 +1,28 @@
-// Reads prices from the HTTP JSON sources that an operator configures, and gives each market's median to the operator's
-// validator. It repeats nothing: a market whose sources fail or freeze is left out, and the validator soon stops
-// reporting it.
+// Reads prices from the HTTP JSON sources that an operator configures, and gives the operator's validator each price on
+// which they agree. It repeats nothing: a market whose sources fail, freeze or disagree is left out, and the validator
+// soon stops reporting it.
 #pragma once
 
-#include <future>
+#include <set>
 
 #include "api/api_client.hpp"
 #include "net/system_clock.hpp"
+#include "operator_tools/price_agreement.hpp"
 #include "operator_tools/price_freshness.hpp"
+#include "operator_tools/source_client.hpp"
 
 namespace tuvalo::operator_tools {
 
-struct PriceField {
-  std::string market;                       // its name, in any letter case
-  std::string pointer;                      // a JSON Pointer (RFC 6901) to a number, or a string that holds one, in USD
-  std::optional<std::string> time_pointer;  // to a timestamp or sequence number, in any format
-  // A field whose price and time stay the same for longer, or whose timestamp is older, is frozen, and left out. Zero
-  // disables the check.
-  Duration max_unchanged_time = 60s;
-};
+struct FeedProblem {
+  std::string cause;   // constant while the problem lasts
+  std::string values;  // what varies between rounds; may be empty
 
-struct PriceSource {
-  std::string name;  // for messages, which never show the URL: it may hold an API key
-  net::Url url;
-  net::HttpFields headers;
-  std::vector<PriceField> fields;
+  std::string format() const { return values.empty() ? cause : fmt::format("{} ({})", cause, values); }
 };
-
-struct FeederConfig {
-  std::string validator_url;  // the public listener, which lists the markets
-  std::string operator_url;
-  std::string operator_token;
-  launch::Path state_file;
-  Duration interval = 500ms;
-  Duration source_timeout = 1s;
-  size_t min_source_count = 1;
-  std::vector<PriceSource> sources;
-};
-
-[[nodiscard]] Result<FeederConfig> read_feeder_config(const launch::Path& path);
 
 struct FeedRound {
   std::vector<std::string> prices;    // "NAME PRICE" for each market that the validator took
-  std::vector<std::string> problems;  // one per failed source, field or market
+  std::vector<FeedProblem> problems;  // one per failed source, field or market
   bool is_change_awaited = false;  // A price of unknown age was left out. It counts as frozen after max_unchanged_ms.
 };
 
@@ -55,15 +35,32 @@ class OracleFeeder {
   [[nodiscard]] Result<FeedRound> run_round();
 
  private:
+  struct MarketSamples {
+    size_t source_count = 0;  // as configured
+    std::vector<PriceSample> samples;
+  };
+  struct RoundState {
+    FeedRound round;
+    std::map<protocol::MarketId, MarketSamples> markets;
+    std::vector<protocol::OraclePrice> prices;
+    std::set<size_t> usable_source_indexes;  // those with a fresh price that is no outlier
+    size_t degraded_market_count = 0;
+  };
+
   Result<> refresh_markets();
-  Result<> post_prices(std::span<const protocol::OraclePrice> prices);
+  Result<PriceSample> read_sample(size_t source_index, const PriceReply& reply, const PriceField& field);
+  void collect_samples(size_t source_index, RoundState& state);
+  void decide_price(protocol::MarketId market, RoundState& state);
+  Result<> post_prices(const RoundState& state);
 
   FeederConfig config_;
   api::ApiClient validator_;
   net::HttpClient operator_;
-  std::vector<net::HttpClient> source_clients_;
   net::SystemClock clock_;
+  std::map<std::string, RequestBackoff> rate_limits_;  // by provider
+  std::vector<SourceClient> source_clients_;
   PriceFreshness freshness_;
+  std::map<std::string, PriceAgreement> agreements_;  // by market name
   std::vector<protocol::MarketView> markets_;
   std::future<Result<std::vector<protocol::MarketView>>> next_markets_;  // uses `validator_`
 };

@@ -106,11 +106,14 @@ Result<> PriceFreshness::check_price(const std::string& key, const json::value& 
   // The values are compared before rounding, so that a move of less than a tick counts.
   const std::string text = json::serialize(price) + (time != nullptr ? " " + json::serialize(*time) : "");
   const Instant now = clock_.get_now();
+  // Negative unless the timestamp dates the price. One in the future comes from a wrong clock, so it does not, even
+  // once that time has come.
+  const milliseconds age = time != nullptr ? compute_timestamp_age(*time).value_or(-1ms) : -1ms;
   Change& change = changes_[key];
   if (text != change.text) {
     const bool is_undated =
-        change.text.empty() ||
-        now - change.read_time > (change.is_loaded ? max_age : std::max(max_age, max_read_interval));
+        age < 0ms && (change.text.empty() ||
+                      now - change.read_time > (change.is_loaded ? max_age : std::max(max_age, max_read_interval)));
     change = {text, now, !change.text.empty() && !change.is_loaded, false, is_undated};
     has_unsaved_changes_ = true;
   }
@@ -120,13 +123,10 @@ Result<> PriceFreshness::check_price(const std::string& key, const json::value& 
     next_save_time_ = {};
     return make_error("frozen: no change within max_unchanged_ms {}", max_age / 1ms);
   }
-  const std::optional<milliseconds> age = time != nullptr ? compute_timestamp_age(*time) : std::nullopt;
-  if (age && *age > max_age && (!change.is_observed || *age <= max_feed_delay)) {
-    is_change_awaited_ = is_change_awaited_ || *age > max_feed_delay;
+  if (age > max_age && (!change.is_observed || age <= max_feed_delay)) {
+    is_change_awaited_ = is_change_awaited_ || age > max_feed_delay;
     return make_error("frozen: its timestamp is older than max_unchanged_ms {}", max_age / 1ms);
   }
-  // A timestamp more than `max_age` ahead comes from a wrong clock, and does not date the price.
-  change.is_undated = change.is_undated && (!age || -*age > max_age);
   if (!change.is_undated) return {};
   if (!state_status_ && !change.is_observed) {
     return make_error("it may be frozen: it has not changed yet, and state_file is unusable: {}",

@@ -3,6 +3,8 @@
 #include <gtest/gtest.h>
 #include <unistd.h>
 
+#include <thread>
+
 namespace tuvalo::operator_tools {
 namespace {
 
@@ -36,13 +38,25 @@ TEST_F(PriceFreshnessTest, AFirstPriceCountsFromItsFirstChangeUntilItFreezes) {
 
 TEST_F(PriceFreshnessTest, AFirstPriceWithAFutureTimestampCountsFromItsFirstChange) {
   const int64_t now_seconds = std::chrono::system_clock::now().time_since_epoch() / 1s;
-  const std::vector<boost::json::value> timestamps{"2999-01-01T00:00:00Z", "infinite-future", now_seconds + 3'000};
+  const std::vector<boost::json::value> timestamps{"2999-01-01T00:00:00Z", "infinite-future", now_seconds + 3'000,
+                                                   now_seconds + 50};
   for (size_t index = 0; index < timestamps.size(); ++index) {
     const std::string key = std::to_string(index);
     freshness.start_round();
     EXPECT_FALSE(freshness.check_price(key, 1, &timestamps[index], 60s).has_value()) << "timestamp " << index;
     EXPECT_TRUE(freshness.check_price(key, 2, &timestamps[index], 60s).has_value()) << "timestamp " << index;
   }
+}
+
+TEST_F(PriceFreshnessTest, AFutureTimestampDoesNotDateAPriceOnceItsTimeHasCome) {
+  const auto time = std::chrono::system_clock::now() + 2s;
+  const boost::json::value timestamp = time.time_since_epoch() / 1ms;
+  freshness.start_round();
+  std::ignore = freshness.check_price("key", 1, &timestamp, 60s);
+  if (std::chrono::system_clock::now() + 1ms >= time)
+    GTEST_SKIP() << "the process stalled until the timestamp had passed";
+  std::this_thread::sleep_until(time + 10ms);
+  EXPECT_FALSE(freshness.check_price("key", 1, &timestamp, 60s).has_value());
 }
 
 TEST_F(PriceFreshnessTest, AfterASuspensionAPriceCountsFromItsNextChange) {

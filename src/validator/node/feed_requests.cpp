@@ -101,9 +101,12 @@ Result<protocol::Deposit> read_deposit(const json::value& value) {
 
 Result<PriceRequest> parse_price_request(std::string_view body) {
   const json::value value = TUVALO_TRY(parse_json(body));
-  const json::object& object = *TUVALO_TRY(read_object(value, {"prices", "hold"}));
+  const json::object& object =
+      *TUVALO_TRY(read_object(value, {"prices", "hold", "failed_source_count", "degraded_market_count"}));
   const bool is_held = TUVALO_TRY(read_field<bool>(object, "hold", false));
-  return PriceRequest{TUVALO_TRY(read_list(object, "prices", read_price)), is_held};
+  return PriceRequest{TUVALO_TRY(read_list(object, "prices", read_price)), is_held,
+                      TUVALO_TRY(read_field<uint32_t>(object, "failed_source_count", 0)),
+                      TUVALO_TRY(read_field<uint32_t>(object, "degraded_market_count", 0))};
 }
 
 Result<execution::DepositRequest> parse_deposit_request(std::string_view body) {

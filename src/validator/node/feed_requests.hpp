@@ -8,6 +8,8 @@ namespace tuvalo::node {
 struct PriceRequest {
   std::vector<protocol::OraclePrice> prices;
   bool is_held = false;
+  uint32_t failed_source_count = 0;
+  uint32_t degraded_market_count = 0;
 };
 
 // Each error names the entry and the field.

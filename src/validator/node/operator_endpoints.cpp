@@ -43,8 +43,8 @@ std::optional<std::string> find_deposit_obstacle(const ValidatorStatus& status, 
   return std::nullopt;
 }
 
-void route_operator_request(Validator& validator, const api::PublicApi& api, const net::HttpRequest& request,
-                            const std::shared_ptr<net::HttpResponder>& responder) {
+void route_operator_request(Validator& validator, const api::PublicApi& api, FeedHealth& feed_health,
+                            const net::HttpRequest& request, const std::shared_ptr<net::HttpResponder>& responder) {
   const auto complete = [&api, responder](const Result<>& result) {
     responder->reply(result ? api.make_json_response({}) : api.make_error_response(400, result.error().message));
   };
@@ -52,6 +52,8 @@ void route_operator_request(Validator& validator, const api::PublicApi& api, con
   if (route == "POST /v1/oracle") {
     auto parsed = parse_price_request(request.body);
     if (!parsed) return complete(tl::unexpected(parsed.error()));
+    feed_health.failed_source_count = parsed->failed_source_count;
+    feed_health.degraded_market_count = parsed->degraded_market_count;
     validator.set_prices(std::move(parsed->prices), parsed->is_held, complete);
   } else if (route == "POST /v1/deposits" || route == "GET /v1/deposits") {
     auto parsed = request.method == "GET" ? execution::DepositRequest() : parse_deposit_request(request.body);

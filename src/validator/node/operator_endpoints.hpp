@@ -2,6 +2,7 @@
 #pragma once
 
 #include "api/public_api.hpp"
+#include "node/feed_health.hpp"
 #include "node/validator.hpp"
 
 namespace tuvalo::node {
@@ -10,7 +11,7 @@ namespace tuvalo::node {
 std::optional<std::string> find_deposit_obstacle(const ValidatorStatus& status, std::string_view method);
 
 // `request` must have been authorized. `validator` and `api` must outlive the reply.
-void route_operator_request(Validator& validator, const api::PublicApi& api, const net::HttpRequest& request,
-                            const std::shared_ptr<net::HttpResponder>& responder);
+void route_operator_request(Validator& validator, const api::PublicApi& api, FeedHealth& feed_health,
+                            const net::HttpRequest& request, const std::shared_ptr<net::HttpResponder>& responder);
 
 }  // namespace tuvalo::node

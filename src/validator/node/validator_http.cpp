@@ -66,7 +66,7 @@ net::HttpResponse ValidatorHttp::make_status_response(bool is_health_check) cons
 }
 
 bool ValidatorHttp::handle_monitoring_request(const net::HttpRequest& request, const Responder& responder,
-                                              MetricsCache& metrics) {
+                                              Audience audience) {
   if (request.path != "/v1/status" && request.path != "/v1/health" && request.path != "/metrics") return false;
   if (request.method != "GET") {
     responder->reply(api_.make_error_response(405, "this endpoint takes GET"));
@@ -76,15 +76,18 @@ bool ValidatorHttp::handle_monitoring_request(const net::HttpRequest& request, c
     responder->reply(make_status_response(request.path == "/v1/health"));
     return true;
   }
-  const auto reply = [this, responder](const std::string& text) {
-    responder->reply(api_.add_tip_headers({200, "text/plain; version=0.0.4", text}));
+  const bool is_operator = audience == Audience::operator_only;
+  const auto reply = [this, responder,
+                      suffix = is_operator ? feed_health_.format_metrics() : ""](const std::string& text) {
+    responder->reply(api_.add_tip_headers({200, "text/plain; version=0.0.4", text + suffix}));
   };
+  MetricsCache& metrics = is_operator ? operator_metrics_ : public_metrics_;
   if (!metrics.try_read(reply)) responder->reply(api_.make_error_response(503, "too many reads are waiting; retry"));
   return true;
 }
 
 void ValidatorHttp::handle_public_request(net::HttpRequest request, const Responder& responder) {
-  if (handle_monitoring_request(request, responder, public_metrics_)) return;
+  if (handle_monitoring_request(request, responder, Audience::everyone)) return;
   if (!state_endpoints_.handle_request(request, responder)) api_.handle_request(std::move(request), responder);
 }
 
@@ -98,9 +101,9 @@ std::optional<net::HttpResponse> ValidatorHttp::check_operator_token(const net::
 }
 
 void ValidatorHttp::handle_operator_request(const net::HttpRequest& request, const Responder& responder) {
-  if (handle_monitoring_request(request, responder, operator_metrics_)) return;
+  if (handle_monitoring_request(request, responder, Audience::operator_only)) return;
   if (auto refusal = check_operator_token(request.headers)) return responder->reply(std::move(*refusal));
-  route_operator_request(validator_, api_, request, responder);
+  route_operator_request(validator_, api_, feed_health_, request, responder);
 }
 
 }  // namespace tuvalo::node

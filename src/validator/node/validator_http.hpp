@@ -2,6 +2,7 @@
 #pragma once
 
 #include "api/public_api.hpp"
+#include "node/feed_health.hpp"
 #include "node/metrics_cache.hpp"
 #include "node/state_endpoints.hpp"
 #include "node/validator.hpp"
@@ -22,7 +23,7 @@ class ValidatorHttp {
   using Responder = std::shared_ptr<net::HttpResponder>;
 
   // Returns false for a request other than status, health and metrics.
-  bool handle_monitoring_request(const net::HttpRequest& request, const Responder& responder, MetricsCache& metrics);
+  bool handle_monitoring_request(const net::HttpRequest& request, const Responder& responder, Audience audience);
   // Returns the refusal unless `headers` hold the token.
   std::optional<net::HttpResponse> check_operator_token(const net::HttpFields& headers) const;
   void handle_operator_request(const net::HttpRequest& request, const Responder& responder);
@@ -32,6 +33,7 @@ class ValidatorHttp {
   Validator& validator_;
   api::PublicApi api_;
   StateEndpoints state_endpoints_;
+  FeedHealth feed_health_;
   MetricsCache public_metrics_{validator_, Audience::everyone};
   MetricsCache operator_metrics_{validator_, Audience::operator_only};
   std::unique_ptr<net::HttpServer> public_server_;

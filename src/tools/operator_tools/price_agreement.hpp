@@ -1,0 +1,37 @@
+// Decides one market's price from its sources' prices. The result is a median, and exists only if more than half of the
+// sources, and at least `min_source_count`, lie within `max_deviation_bps` of it. One wrong source can therefore move
+// the result only toward the other sources' prices, or between them.
+#pragma once
+
+#include <map>
+#include <span>
+
+#include "operator_tools/feeder_config.hpp"
+
+namespace tuvalo::operator_tools {
+
+struct PriceSample {
+  size_t source_index = 0;
+  double usd = 0;
+  std::string text;  // the price as the source wrote it
+};
+
+class PriceAgreement {
+ public:
+  // `initial_usd` is the market's current mark.
+  PriceAgreement(AgreementRules rules, double initial_usd) : rules_(rules), last_usd_(initial_usd) {}
+
+  // `samples` has at most one entry per source.
+  std::optional<double> decide_price(std::span<const PriceSample> samples);
+  // Whether `sample` lies within `max_deviation_bps` of `usd`.
+  bool is_in_agreement(const PriceSample& sample, double usd) const;
+
+ private:
+  AgreementRules rules_;
+  double last_usd_;
+  // The text of each source's last outlier. The source may be frozen, so it has no vote while it repeats that text.
+  // Otherwise one wrong source could join it, and take the price back.
+  std::map<size_t, std::string> outlier_texts_;
+};
+
+}  // namespace tuvalo::operator_tools

@@ -1,0 +1,30 @@
+// Decides when a price provider may get its next request, from the outcome of the earlier ones.
+#pragma once
+
+#include "net/http.hpp"
+
+namespace tuvalo::operator_tools {
+
+class RequestBackoff {
+ public:
+  explicit RequestBackoff(const Clock& clock) : clock_(clock) {}
+
+  Duration get_remaining_delay() const { return std::max(Duration(), resume_time_ - clock_.get_now()); }
+  // Ends the growth of the delay, but no delay that is in force.
+  void record_success() { failure_count_ = 0; }
+  // For a request without a usable reply. The first such failure delays nothing.
+  void record_failure();
+  // Obeys `response` if its status or its Retry-After header reports a rate limit, and returns whether it does.
+  bool record_rate_limit(const net::HttpResponse& response);
+
+ private:
+  void extend_delay(Duration delay) { resume_time_ = std::max(resume_time_, clock_.get_now() + delay); }
+  // Returns `initial`, doubled for each earlier consecutive failure, up to `max`.
+  Duration count_failure(Duration initial, Duration max);
+
+  const Clock& clock_;
+  Instant resume_time_;
+  unsigned failure_count_ = 0;
+};
+
+}  // namespace tuvalo::operator_tools
