@@ -186,7 +186,8 @@ test("a gateway with a revoked key says so everywhere, and catches up once it is
   await waitUntil("a read is refused", async () => (await revoked.call("GET", "/fapi/v3/balance")).code === -2015);
   await devnet.runTerminal(3, "order place sell 0.01 BTCUSDC --price market");
   for (const path of ["order", "openOrders", "allOrders", "userTrades"]) {
-    assert.equal((await revoked.call("GET", `/fapi/v1/${path}`, { origClientOrderId: "bid" })).code, -2015, path);
+    const parameters = path === "order" ? { origClientOrderId: "bid" } : {};
+    assert.equal((await revoked.call("GET", `/fapi/v1/${path}`, parameters)).code, -2015, path);
   }
   await revoked.waitForState("unauthorized");
   await waitUntil("the user stream has closed", () => stream.readyState === stream.CLOSED);

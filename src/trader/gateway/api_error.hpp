@@ -21,6 +21,7 @@ enum class ErrorCode : int16_t {
   malformed_parameter = -1100,
   duplicate_parameter = -1101,
   missing_parameter = -1102,
+  unknown_parameter = -1103,
   precision = -1111,
   invalid_order_type = -1116,
   invalid_symbol = -1121,

@@ -113,8 +113,12 @@ class Dispatcher {
   }
 
   ApiResult<> serve_other_path(const net::HttpRequest& request, net::HttpResponder& responder) const {
-    if (const auto stream = parse_stream_request(request)) return streams_.accept(*stream, responder);
+    if (const auto stream = parse_stream_request(request)) {
+      TUVALO_TRY(check_stream_parameters(request.query, stream->user_event_types));
+      return streams_.accept(*stream, responder);
+    }
     if (request.path == websocket_api_path) {
+      TUVALO_TRY(check_known_parameters(TUVALO_TRY(Parameters::parse_request(request)), {}));
       return accept_websocket(responder, make_websocket_api_handlers(router_, credentials_, clock_));
     }
     std::optional<net::HttpResponse> page;

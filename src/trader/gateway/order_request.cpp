@@ -16,20 +16,7 @@ ApiResult<T> check_positive(const Result<T>& value, std::string_view name, Error
   return *value;
 }
 
-ApiResult<> check_unsupported(const Parameters& parameters) {
-  for (const char* name : {"callbackRate", "activationPrice", "activatePrice", "goodTillDate", "icebergQty"}) {
-    if (parameters.find(name)) return make_api_error(ErrorCode::unsupported, "Parameter '{}' is not supported.", name);
-  }
-  if (!is_equal_ignoring_case(parameters.find("positionSide").value_or("BOTH"), "BOTH")) {
-    return make_api_error(ErrorCode::hedge_mode, "positionSide must be BOTH: there is no hedge mode.");
-  }
-  TUVALO_TRY(parameters.get_choice<bool>("priceMatch", {{"NONE", true}}, true));
-  TUVALO_TRY(parameters.get_choice<bool>("selfTradePreventionMode", {{"EXPIRE_MAKER", true}}, true));
-  return {};
-}
-
 ApiResult<> check_trigger_parameters(const Parameters& parameters) {
-  TUVALO_TRY(parameters.get_choice<bool>("algoType", {{"CONDITIONAL", true}}, true));
   TUVALO_TRY(parameters.get_choice<bool>("workingType", {{"MARK_PRICE", true}}, true));
   if (!TUVALO_TRY(parameters.get_flag("priceProtect"))) return {};
   return make_api_error(ErrorCode::unsupported, "priceProtect is not supported: there is no public last price.");
@@ -88,7 +75,6 @@ ApiResult<bool> parse_awaits_outcome(const Parameters& parameters, bool fallback
 }
 
 ApiResult<> check_modify_parameters(const Parameters& parameters, const PlaceOrder& terms) {
-  TUVALO_TRY(check_unsupported(parameters));
   const std::pair<const char*, bool> changes[] = {
       {"side", parameters.find("side") && TUVALO_TRY(parse_side(parameters)) != terms.side},
       {"type", !is_equal_ignoring_case(parameters.find("type").value_or("LIMIT"), "LIMIT")},
@@ -108,7 +94,6 @@ ApiResult<> check_modify_parameters(const Parameters& parameters, const PlaceOrd
 }
 
 ApiResult<OrderRequest> parse_order_request(const Parameters& parameters, const Markets& markets) {
-  TUVALO_TRY(check_unsupported(parameters));
   const Market& market = *TUVALO_TRY(markets.require_symbol(parameters));
   using Kind = std::pair<OrderType, TriggerType>;
   const auto [type, trigger] = TUVALO_TRY(
@@ -130,6 +115,9 @@ ApiResult<OrderRequest> parse_order_request(const Parameters& parameters, const 
   if (trigger != TriggerType::none) order.trigger_price = TUVALO_TRY(parse_price(parameters, trigger_name, market));
   if (type == OrderType::market && parameters.find("price")) {
     return make_api_error(ErrorCode::invalid_parameter, "A market order takes no 'price'.");
+  }
+  if (type == OrderType::limit && parameters.find("maxSlippageBps")) {
+    return make_api_error(ErrorCode::invalid_parameter, "A limit order takes no 'maxSlippageBps'.");
   }
   if (trigger == TriggerType::none && parameters.find(trigger_name)) {
     return make_api_error(ErrorCode::invalid_parameter, "This order type takes no '{}'.", trigger_name);

@@ -60,6 +60,12 @@ ApiResult<const Order*> find_order(AccountService& account, const Parameters& pa
                             id);
     }
     if (order == nullptr) TUVALO_TRY(account.check_unused_chain_id(id));
+    // Clients send names of their own for orders that others placed, so only the name of another order is a conflict.
+    if (order != nullptr && name && *name != order->name &&
+        account.resolve_order_name(std::string(*name)).value_or(nullptr) != nullptr) {
+      return make_api_error(ErrorCode::invalid_parameter, "'{}' and the client order id name different orders.",
+                            id_name);
+    }
   }
   if (order != nullptr && (market == nullptr || market->id == order->terms.market)) return order;
   return make_api_error(missing_code, "Order does not exist.");
@@ -366,7 +372,7 @@ ApiResult<ReplyBody> make_batch_result(std::vector<ReplyBody> results, size_t un
 
 // Replies with one order or error per element, in their order. The request's newOrderRespType overrides the elements'.
 void run_batch(AccountService& account, const Parameters& request, json::array elements, OrderHandler handler,
-               const Reply& reply) {
+               ParameterNames element_names, const Reply& reply) {
   struct Batch {
     std::vector<ReplyBody> results;
     size_t missing_count = 0;
@@ -382,16 +388,19 @@ void run_batch(AccountService& account, const Parameters& request, json::array e
     };
     if (response_type && elements[index].is_object()) elements[index].get_object()["newOrderRespType"] = *response_type;
     const ApiResult<> started = Parameters::parse_object(elements[index]).and_then([&](const Parameters& parameters) {
-      return handler(account, parameters, describe_order, store_result);
+      return check_known_parameters(parameters, element_names).and_then([&] {
+        return handler(account, parameters, describe_order, store_result);
+      });
     });
     if (!started) store_result(tl::unexpected(started.error()));
   }
 }
 
-Route make_batch_route(OrderHandler handler) {
+// Each element takes the parameters of the route `element_route_name`.
+Route make_batch_route(OrderHandler handler, std::string_view element_route_name) {
   return {Access::signature, [=](Services& services, const Parameters& parameters, const Reply& reply) -> ApiResult<> {
             run_batch(services.account, parameters, TUVALO_TRY(parameters.get_array("batchOrders", max_batch_size)),
-                      handler, reply);
+                      handler, find_parameter_names(element_route_name), reply);
             return {};
           }};
 }
@@ -405,7 +414,8 @@ ApiResult<> cancel_batch(Services& services, const Parameters& parameters, const
     elements.push_back(
         json::object{{"symbol", market.parameters.name}, {has_names ? "origClientOrderId" : "orderId", id}});
   }
-  run_batch(services.account, parameters, std::move(elements), cancel_order, reply);
+  run_batch(services.account, parameters, std::move(elements), cancel_order,
+            find_parameter_names("DELETE /fapi/v1/order"), reply);
   return {};
 }
 
@@ -441,8 +451,8 @@ void add_order_routes(Routes& routes) {
       {"DELETE /fapi/v1/order", make_order_route(cancel_order, describe_order)},
       {"GET /fapi/v1/openOrder", require_synchronization(make_order_route(get_open_order, describe_order))},
       {"POST /fapi/v1/order/test", {Access::signature, make_query_handler(test_order)}},
-      {"POST /fapi/v1/batchOrders", make_batch_route(place_order)},
-      {"PUT /fapi/v1/batchOrders", make_batch_route(modify_order)},
+      {"POST /fapi/v1/batchOrders", make_batch_route(place_order, "POST /fapi/v1/order")},
+      {"PUT /fapi/v1/batchOrders", make_batch_route(modify_order, "PUT /fapi/v1/order")},
       {"DELETE /fapi/v1/batchOrders", {Access::signature, cancel_batch}},
       {"DELETE /fapi/v1/allOpenOrders", make_cancel_all_route(protocol::CancelScope::resting)},
       {"POST /fapi/v1/algoOrder", make_order_route(place_order, describe_algo_order)},

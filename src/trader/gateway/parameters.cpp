@@ -3,6 +3,8 @@
 #include <boost/json.hpp>
 #include <charconv>
 
+#include "util/json_keys.hpp"
+
 namespace tuvalo::gateway {
 
 constexpr size_t max_parameter_count = 64;
@@ -19,6 +21,15 @@ SocketRequest parse_socket_request(std::string_view message) {
   json::value value = json::parse(message, error);
   SocketRequest request;
   if (json::object* fields = value.if_object()) {
+    if (has_repeated_json_key(message, value))
+      request.error = make_api_error(ErrorCode::duplicate_parameter, "An object in the request repeats a key.").value();
+    for (const auto& [name, field] : *fields) {
+      if (name == "id" || name == "method" || name == "params") continue;
+      request.error =
+          make_api_error(ErrorCode::unknown_parameter, "Unknown field '{:.64}'. A request has: id, method, params.",
+                         net::encode_url_component(name))
+              .value();
+    }
     request.id = std::move((*fields)["id"]);
     if (const json::string* method = (*fields)["method"].if_string()) request.method = *method;
     request.parameters = std::move((*fields)["params"]);
@@ -102,7 +113,10 @@ ApiResult<uint64_t> Parameters::get_integer(std::string_view name, uint64_t max,
 
 ApiResult<json::array> Parameters::get_array(std::string_view name, size_t max_size) const {
   json::error_code error;
-  json::value value = json::parse(TUVALO_TRY(get_text(name)), error);
+  const std::string_view text = TUVALO_TRY(get_text(name));
+  json::value value = json::parse(text, error);
+  if (!error && has_repeated_json_key(text, value))
+    return make_api_error(ErrorCode::duplicate_parameter, "An object in parameter '{}' repeats a key.", name);
   if (value.is_array() && !value.get_array().empty() && value.get_array().size() <= max_size) {
     return std::move(value.get_array());
   }

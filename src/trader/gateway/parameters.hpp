@@ -27,6 +27,7 @@ struct SocketRequest {
   json::value id;
   std::string method;
   json::value parameters;
+  std::optional<ApiError> error;  // Set if the message has another field, or repeats a key.
 };
 
 SocketRequest parse_socket_request(std::string_view message);

@@ -18,6 +18,7 @@ Router::Router(Services services, TaskRunner& loop, const Clock& clock)
   add_market_routes(routes_);
   add_account_routes(routes_);
   add_page_routes(routes_);
+  for (auto& [name, route] : routes_) route.parameter_names = find_parameter_names(name);
 }
 
 const Route* Router::find_route(std::string_view name) const {
@@ -44,6 +45,8 @@ std::string Router::describe_connection_error() {
 }
 
 void Router::start(const Route& route, Parameters parameters, Reply reply) {
+  if (const ApiResult<> checked = check_known_parameters(parameters, route.parameter_names); !checked)
+    return reply(tl::unexpected(checked.error()));
   if (!is_ready_) {
     return reply(make_api_error(ErrorCode::unavailable, "The gateway is connecting and catching up.{}",
                                 describe_connection_error()));

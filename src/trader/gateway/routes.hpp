@@ -2,6 +2,7 @@
 #pragma once
 
 #include "gateway/account_service.hpp"
+#include "gateway/known_parameters.hpp"
 
 namespace tuvalo::gateway {
 
@@ -26,6 +27,7 @@ enum class Access : uint8_t { open, api_key, signature };
 struct Route {
   Access access = Access::signature;
   Handler handler;
+  ParameterNames parameter_names;  // set by the Router
 };
 
 // By method and path, such as "GET /fapi/v1/time".

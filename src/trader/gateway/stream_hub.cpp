@@ -114,6 +114,7 @@ ApiResult<> StreamHub::subscribe(Connection& connection, const std::vector<std::
 }
 
 ApiResult<json::value> StreamHub::run_command(Connection& connection, const SocketRequest& command) {
+  if (command.error) return tl::unexpected(*command.error);
   if (command.method == "LIST_SUBSCRIPTIONS") {
     const std::lock_guard lock(mutex_);
     return json::array(connection.topics.begin(), connection.topics.end());

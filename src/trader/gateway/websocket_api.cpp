@@ -52,11 +52,13 @@ class ApiSession {
 
  private:
   ApiResult<> start(const SocketRequest& request, const Reply& reply) {
+    if (request.error) return tl::unexpected(*request.error);
     if (request.method.empty()) {
       return make_api_error(ErrorCode::malformed_parameter, "A request must be a JSON object with a 'method'.");
     }
     Parameters parameters;
     if (!request.parameters.is_null()) parameters = TUVALO_TRY(Parameters::parse_object(request.parameters));
+    if (request.method.starts_with("session.")) TUVALO_TRY(check_known_parameters(parameters, {}));
     if (request.method == "session.logon") {
       TUVALO_TRY(check_credentials(Access::signature, parameters));
       TUVALO_TRY(check_timestamp(parameters, clock_.get_wall_time_ms()));

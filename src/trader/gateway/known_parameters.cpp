@@ -1,0 +1,183 @@
+#include "gateway/known_parameters.hpp"
+
+#include <fmt/ranges.h>
+
+#include <map>
+
+namespace tuvalo::gateway {
+namespace {
+
+using Names = std::vector<std::string_view>;
+
+// The gateway has no rate limit to return, so returnRateLimits changes nothing.
+constexpr std::string_view common_names[] = {"timestamp", "signature", "recvWindow", "apiKey", "returnRateLimits"};
+
+constexpr std::pair<std::string_view, std::string_view> synonyms[] = {
+    {"stopPrice", "triggerPrice"},         {"orderId", "algoId"}, {"newClientOrderId", "clientAlgoId"},
+    {"origClientOrderId", "clientAlgoId"}, {"symbol", "pair"},    {"orderIdList", "origClientOrderIdList"}};
+
+Names join_names(Names names, const Names& other_names) {
+  names.insert(names.end(), other_names.begin(), other_names.end());
+  return names;
+}
+
+std::map<std::string_view, Names> list_names_by_route() {
+  const Names terms{"symbol",
+                    "side",
+                    "type",
+                    "quantity",
+                    "price",
+                    "timeInForce",
+                    "reduceOnly",
+                    "closePosition",
+                    "newClientOrderId",
+                    "clientAlgoId",
+                    "newOrderRespType",
+                    "stopPrice",
+                    "triggerPrice",
+                    "maxSlippageBps",
+                    "positionSide",
+                    "priceMatch",
+                    "selfTradePreventionMode",
+                    "algoType",
+                    "workingType",
+                    "priceProtect"};
+  const Names reference{"symbol", "orderId", "origClientOrderId", "algoId", "clientAlgoId"};
+  const Names page{"symbol", "startTime", "endTime", "limit", "page"};
+  const std::pair<Names, Names> groups[] = {
+      {{"POST /fapi/v1/order", "POST /fapi/v1/order/test", "POST /fapi/v1/algoOrder"}, terms},
+      {{"PUT /fapi/v1/order"}, join_names(terms, {"orderId", "origClientOrderId", "algoId"})},
+      {{"GET /fapi/v1/order", "GET /fapi/v1/openOrder", "GET /fapi/v1/algoOrder"}, reference},
+      {{"DELETE /fapi/v1/order", "DELETE /fapi/v1/algoOrder"}, join_names(reference, {"newOrderRespType"})},
+      {{"POST /fapi/v1/batchOrders", "PUT /fapi/v1/batchOrders"}, {"batchOrders", "newOrderRespType"}},
+      {{"DELETE /fapi/v1/batchOrders"}, {"symbol", "orderIdList", "origClientOrderIdList", "newOrderRespType"}},
+      {{"GET /fapi/v1/openOrders", "DELETE /fapi/v1/allOpenOrders", "DELETE /fapi/v1/algoOpenOrders",
+        "GET /fapi/v2/account", "GET /fapi/v3/account", "GET /fapi/v2/positionRisk", "GET /fapi/v3/positionRisk",
+        "GET /fapi/v1/symbolConfig", "GET /fapi/v1/premiumIndex", "GET /fapi/v1/leverageBracket",
+        "GET /fapi/v1/commissionRate"},
+       {"symbol"}},
+      {{"GET /fapi/v1/openAlgoOrders"}, {"symbol", "algoId", "algoType"}},
+      {{"GET /fapi/v1/allOrders"}, join_names(page, {"orderId"})},
+      {{"GET /fapi/v1/allAlgoOrders"}, join_names(page, {"algoId", "algoType"})},
+      {{"GET /fapi/v1/forceOrders"}, join_names(page, {"autoCloseType"})},
+      {{"GET /fapi/v1/userTrades"}, join_names(page, {"orderId", "fromId"})},
+      {{"GET /fapi/v1/income"}, join_names(page, {"incomeType"})},
+      {{"GET /fapi/v1/fundingRate"}, page},
+      {{"GET /fapi/v1/markPriceKlines", "GET /fapi/v1/indexPriceKlines"}, join_names(page, {"pair", "interval"})},
+      // These always fail, with a more useful cause.
+      {{"GET /fapi/v1/depth", "GET /fapi/v1/trades", "GET /fapi/v1/historicalTrades", "GET /fapi/v1/aggTrades",
+        "GET /fapi/v1/klines", "GET /fapi/v1/openInterest", "GET /fapi/v1/ticker/24hr",
+        "GET /fapi/v1/ticker/bookTicker", "GET /fapi/v1/ticker/price", "GET /fapi/v2/ticker/price"},
+       join_names(page, {"fromId", "interval"})},
+      {{"POST /fapi/v1/positionSide/dual"}, {"dualSidePosition"}},
+      {{"POST /fapi/v1/multiAssetsMargin"}, {"multiAssetsMargin"}},
+      {{"POST /fapi/v1/leverage"}, {"symbol", "leverage"}},
+      {{"POST /fapi/v1/marginType"}, {"symbol", "marginType"}},
+      {{"POST /fapi/v1/positionMargin"}, {"symbol", "amount", "type", "positionSide"}},
+      {{"POST /fapi/v1/countdownCancelAll"}, {"symbol", "countdownTime"}},
+      // An account has one listen key.
+      {{"PUT /fapi/v1/listenKey", "DELETE /fapi/v1/listenKey"}, {"listenKey"}},
+      {{"GET /tuvalo/v1/orders"}, {"limit"}},
+      {{"GET /tuvalo/v1/prices"}, {"symbol", "startTime"}},
+      {{"GET /tuvalo/v2/statement"}, {"limit", "proveComplete"}}};
+  std::map<std::string_view, Names> names_by_route;
+  for (const auto& [route_names, names] : groups) {
+    for (const std::string_view route_name : route_names) names_by_route.emplace(route_name, names);
+  }
+  return names_by_route;
+}
+
+bool contains_name(ParameterNames names, std::string_view name) {
+  return std::ranges::any_of(names, [&](std::string_view known) { return is_equal_ignoring_case(known, name); });
+}
+
+tl::unexpected<ApiError> make_unknown_parameter_error(std::string_view name, ParameterNames names) {
+  // Binance defines these, for features that the chain lacks.
+  constexpr std::string_view unsupported_names[] = {"callbackRate", "activationPrice", "activatePrice",
+                                                    "goodTillDate", "icebergQty",      "modifyId"};
+  if (contains_name(unsupported_names, name))
+    return make_api_error(ErrorCode::unsupported, "Parameter '{}' is not supported.", name);
+  return make_api_error(ErrorCode::unknown_parameter, "Unknown parameter '{:.64}'. This endpoint takes: {}.",
+                        net::encode_url_component(name),
+                        names.empty() ? "none" : fmt::format("{}", fmt::join(names, ", ")));
+}
+
+ApiResult<> check_enumerations(const Parameters& parameters) {
+  // Those of Binance. A type that the chain never produces has no rows.
+  static const Names income_types{"TRANSFER",
+                                  "REALIZED_PNL",
+                                  "FUNDING_FEE",
+                                  "COMMISSION",
+                                  "INSURANCE_CLEAR",
+                                  "WELCOME_BONUS",
+                                  "REFERRAL_KICKBACK",
+                                  "COMMISSION_REBATE",
+                                  "API_REBATE",
+                                  "CONTEST_REWARD",
+                                  "CROSS_COLLATERAL_TRANSFER",
+                                  "OPTIONS_PREMIUM_FEE",
+                                  "OPTIONS_SETTLE_PROFIT",
+                                  "INTERNAL_TRANSFER",
+                                  "AUTO_EXCHANGE",
+                                  "DELIVERED_SETTELMENT",
+                                  "COIN_SWAP_DEPOSIT",
+                                  "COIN_SWAP_WITHDRAW",
+                                  "POSITION_LIMIT_INCREASE_FEE"};
+  if (const auto type = parameters.find("incomeType"); type && std::ranges::count(income_types, *type) == 0) {
+    return make_api_error(ErrorCode::invalid_parameter, "Parameter 'incomeType' must be one of: {}.",
+                          fmt::join(income_types, " "));
+  }
+  if (!is_equal_ignoring_case(parameters.find("positionSide").value_or("BOTH"), "BOTH"))
+    return make_api_error(ErrorCode::hedge_mode, "positionSide must be BOTH: there is no hedge mode.");
+  TUVALO_TRY(parameters.get_choice<bool>("priceMatch", {{"NONE", true}}, true));
+  TUVALO_TRY(parameters.get_choice<bool>("selfTradePreventionMode", {{"EXPIRE_MAKER", true}}, true));
+  TUVALO_TRY(parameters.get_choice<bool>("algoType", {{"CONDITIONAL", true}}, true));
+  // Clients send the next two with every order. They apply only to a trigger.
+  TUVALO_TRY(parameters.get_choice<bool>("workingType", {{"MARK_PRICE", true}, {"CONTRACT_PRICE", true}}, true));
+  TUVALO_TRY(parameters.get_flag("priceProtect"));
+  TUVALO_TRY(parameters.get_flag("reduceOnly"));
+  return {};
+}
+
+}  // namespace
+
+ParameterNames find_parameter_names(std::string_view route_name) {
+  static const std::map<std::string_view, Names> names_by_route = list_names_by_route();
+  const auto entry = names_by_route.find(route_name);
+  return entry != names_by_route.end() ? ParameterNames(entry->second) : ParameterNames();
+}
+
+ApiResult<> check_known_parameters(const Parameters& parameters, ParameterNames names) {
+  for (const auto& [name, value] : parameters.get_all()) {
+    if (!value.empty() && !contains_name(names, name) && !contains_name(common_names, name))
+      return make_unknown_parameter_error(name, names);
+  }
+  for (const auto& [name, other_name] : synonyms) {
+    const std::optional<std::string_view> value = parameters.find(name);
+    if (!value || parameters.find(other_name).value_or(*value) == *value) continue;
+    return make_api_error(ErrorCode::invalid_parameter, "Parameters '{}' and '{}' differ. Send one of them.", name,
+                          other_name);
+  }
+  return check_enumerations(parameters);
+}
+
+ApiResult<> check_stream_parameters(const net::HttpFields& query, std::span<const std::string> event_types) {
+  constexpr std::string_view names[] = {"streams", "listenKey", "events"};
+  // Those of Binance, of which the gateway sends the first four.
+  constexpr std::string_view known_types[] = {
+      "ORDER_TRADE_UPDATE",    "ALGO_UPDATE", "ACCOUNT_UPDATE",
+      "ACCOUNT_CONFIG_UPDATE", "TRADE_LITE",  "MARGIN_CALL",
+      "STRATEGY_UPDATE",       "GRID_UPDATE", "CONDITIONAL_ORDER_TRIGGER_REJECT",
+      "listenKeyExpired"};
+  for (const auto& [name, value] : query) {
+    if (std::ranges::count(names, name) == 0) return make_unknown_parameter_error(name, names);
+  }
+  for (const std::string& type : event_types) {
+    if (std::ranges::count(known_types, type) > 0) continue;
+    return make_api_error(ErrorCode::invalid_parameter, "Parameter 'events' has the unknown type '{:.64}'.",
+                          net::encode_url_component(type));
+  }
+  return {};
+}
+
+}  // namespace tuvalo::gateway
