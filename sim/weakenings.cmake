@@ -56,7 +56,7 @@ function(tuvalo_add_weakened_leader target)
   mutate("slot.round <= last_previous_key_round" "(WEAK(old_key_counts) || slot.round <= last_previous_key_round)")
   add_mutated_source(${target})
 
-  read_source(../chain/execution/key_ring.cpp)
+  read_source(../chain/block_io/key_ring.cpp)
   mutate("if (std::ranges::any_of(items," "if (!WEAK(altered_witness_counts) && std::ranges::any_of(items,")
   add_mutated_source(${target})
 

@@ -100,7 +100,7 @@ TEST_F(FormatSamplesTest, SnapshotOfFormat2KeepsAWaitingActionAndDepositContents
   EXPECT_EQ(checkpoint->block->version, 2);
   ASSERT_EQ(checkpoint->state.get_height(), chain.state.get_height());
   chain.state = checkpoint->state;
-  EXPECT_EQ(chain.state.get_deposits().matches_credited({0, DepositTarget::account, account, to_usd(500)}), true);
+  EXPECT_EQ(chain.state.matches_credited({0, DepositTarget::account, account, to_usd(500)}), true);
   chain.run_blocks(max_stream_wait_blocks);
   EXPECT_EQ(chain.get_outcomes(order_id), "ok");
 }
@@ -114,6 +114,7 @@ TEST_F(FormatSamplesTest, SnapshotOfFormat3KeepsAttestationSequences) {
   });
   const auto checkpoint = require_value(decode<std::shared_ptr<ledger::Checkpoint>>(bytes));
   EXPECT_EQ(checkpoint->block->version, 3);
+  checkpoint->state.migrate();
   EXPECT_EQ(checkpoint->state.get_deposits().last_sequences.size(), 4);
   EXPECT_EQ(checkpoint->state.get_account_view(execution::make_trader(0).get_account_id()).value().open_orders.size(),
             1);

@@ -1,1 +1,1 @@
-tuvalo_add_library(execution PUBLIC tuvalo_exchange tuvalo_protocol PRIVATE absl::btree spdlog::spdlog TEST tuvalo_net tuvalo_trace)
+tuvalo_add_library(execution PUBLIC tuvalo_block_io tuvalo_exchange PRIVATE tuvalo_frozen absl::btree spdlog::spdlog TEST tuvalo_net tuvalo_trace)

@@ -36,8 +36,6 @@ void start_epoch(StateData& state, const Block& block, Effects& effects) {
   const CommitteePtr previous = std::exchange(state.committee, *committee);
   StakingContext starting = make_context(state, block.height, effects);
   state.operators.staking.start_epoch(*previous, starting);
-  if (previous->get_version() < 3 && state.committee->get_version() >= 3)
-    state.operators.schedule.suspend_paused_settlements(state.exchange);
   state.oracle.remove_non_members(*state.committee);
   state.deposits.remove_non_members(*state.committee);
 }
@@ -80,10 +78,9 @@ void enact_proposals(StateData& state, PublicResult& result) {
   }
 }
 
-// Version 1 must fix validator sets at the heights at which release 0.3.0 did. find_pending_epoch() ends its epochs.
 bool is_upgrade_due(const StateData& state) {
   const Committee& committee = *state.committee;
-  return committee.get_version() > first_protocol_version &&
+  return committee.get_info().keys &&
          state.operators.upgrades.choose_next_version(committee, committee.get_validators()) > committee.get_version();
 }
 
@@ -121,14 +118,6 @@ void select_pending_epoch(StateData& state, StakingContext& context) {
 }
 
 }  // namespace
-
-std::optional<PendingEpoch> find_pending_epoch(const StateData& state) {
-  if (state.pending_epoch || state.next_epoch || state.committee->get_version() > first_protocol_version ||
-      get_epoch_block_count(state.cursor) + epoch_change_blocks < min_epoch_blocks) {
-    return state.pending_epoch;
-  }
-  return PendingEpoch{state.cursor.epoch + 1, state.cursor.epoch_first_height, state.committee->get_validators()};
-}
 
 void begin_block(StateData& state, Effects& effects) {
   const Hashed<Block>& block = *effects.block->block;

@@ -85,9 +85,6 @@ class RecordApplier {
     if (pending_hash == compute_hash(pending)) {
       return state_.operators.upgrades.choose_next_version(context_.committee, pending.validators);
     }
-    if (is_version_1() && pending_hash == crypto::hash_encoded(PendingEpoch::version_1_tag, pending)) {
-      return first_protocol_version;
-    }
     return std::nullopt;
   }
 

@@ -5,7 +5,7 @@
 #include <map>
 #include <set>
 
-#include "execution/deposit_seal.hpp"
+#include "block_io/deposit_seal.hpp"
 #include "execution/deposit_tracker.hpp"
 #include "execution/settler.hpp"
 #include "execution/state.hpp"
@@ -32,7 +32,7 @@ class ExecutedChain : public TestChain {
         settler(chain_id),
         keys(chain_id),
         prices(genesis.markets.size(), test_price),
-        is_dealing_version_1(version == first_protocol_version) {
+        dealer_version(version) {
     run_to_next_epoch();
   }
 
@@ -150,9 +150,8 @@ class ExecutedChain : public TestChain {
 
   KeyAnnouncement make_announcement() const {
     const PendingEpoch pending = *state.get_pending_epoch();
-    KeyAnnouncement announcement{{compute_hash(pending), get_secret(pending.epoch).derive_public_keys()}};
-    if (is_dealing_version_1)
-      announcement.statement.pending_hash = crypto::hash_encoded(PendingEpoch::version_1_tag, pending);
+    KeyAnnouncement announcement{
+        {compute_pending_hash(pending, dealer_version), get_secret(pending.epoch).derive_public_keys()}};
     for (const ValidatorInfo& member : pending.validators) {
       if (absent.contains(member.index) || state.get_committee()->find_validator(member.index) == nullptr) continue;
       const Hash message = compute_signing_hash(chain_id, announcement.statement);
@@ -172,7 +171,7 @@ class ExecutedChain : public TestChain {
   std::vector<Price> prices;        // what validators report, every 20 blocks
   std::set<ValidatorIndex> absent;  // they neither report nor acknowledge keys. Validator 0 proposes every block.
   bool is_dealing = true;
-  bool is_dealing_version_1 = false;       // as release 0.3.0 did
+  ProtocolVersion dealer_version;          // the highest version of the release that deals keys
   std::vector<crypto::PlainOrder> orders;  // of the next block
   std::optional<Epoch> key_epoch;          // that `orders` are sealed under; by default, the current one
   Verdict verdict;                         // on `orders`
@@ -185,8 +184,9 @@ class ExecutedChain : public TestChain {
  private:
   void add_validator_records() {
     const auto pending = state.get_pending_epoch();
-    const bool is_unknown_to_dealer =
-        is_dealing_version_1 && pending && pending->height == state.get_cursor().epoch_first_height;
+    const bool is_unknown_to_dealer = dealer_version <= last_frozen_version &&
+                                      dealer_version == state.get_committee()->get_version() && pending &&
+                                      get_epoch().value > 0 && pending->height == state.get_cursor().epoch_first_height;
     if (pending && is_dealing && !is_unknown_to_dealer) submit_record(make_announcement(), make_consensus_key(0));
     if (last_block->height.value % 20 != 0) return;
     for (const ValidatorInfo& member : state.get_committee()->get_validators()) {

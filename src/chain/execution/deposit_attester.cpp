@@ -2,8 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include "execution/deposit_seal.hpp"
-#include "execution/deposit_tracker.hpp"
+#include "block_io/deposit_seal.hpp"
+#include "execution/deposit_state.hpp"
 #include "execution/members.hpp"
 
 namespace tuvalo::execution {
@@ -42,9 +42,9 @@ Result<DepositQueueStatus> DepositAttester::apply_request(const DepositRequest& 
   size_t queued_count = entries_.size();
   for (const auto& [id, deposit] : merged) {
     const auto queued = entries_.find(id);
-    if (state != nullptr && state->get_deposits().is_credited(id)) {
+    if (state != nullptr && state->is_deposit_credited(id)) {
       if (deposit.is_retraction()) return make_error("deposit {} is already credited and cannot be retracted", id);
-      const std::optional<bool> is_match = state->get_deposits().matches_credited(deposit);
+      const std::optional<bool> is_match = state->matches_credited(deposit);
       const bool may_match =
           deposit.target != DepositTarget::account || state->may_have_deposited(deposit.account, deposit.amount);
       if (!is_match.value_or(may_match)) return make_error("deposit {} is already credited with other contents", id);
@@ -82,7 +82,7 @@ void DepositAttester::discard_credited(const State& state) {
   if (!std::exchange(has_unchecked_entries_, false)) return;
   std::erase_if(entries_, [&](const auto& item) {
     const auto& [id, entry] = item;
-    if (!state.get_deposits().is_credited(id) || !check_finished(entry, state)) return false;
+    if (!state.is_deposit_credited(id) || !check_finished(entry, state)) return false;
     schedule_.erase({entry.due_height, id});
     return true;
   });
@@ -124,9 +124,8 @@ void DepositAttester::set_key(const crypto::SigningKey& consensus_key) {
 
 bool DepositAttester::check_finished(const Entry& entry, const State& state) {
   const Deposit& deposit = entry.deposit;
-  const DepositTracker& tracker = state.get_deposits();
-  if (tracker.is_credited(deposit.id)) {
-    if (tracker.matches_credited(deposit).value_or(!deposit.is_retraction())) return true;
+  if (state.is_deposit_credited(deposit.id)) {
+    if (state.matches_credited(deposit).value_or(!deposit.is_retraction())) return true;
     spdlog::error("a quorum credited deposit {} with other contents than this validator was given", deposit.id);
     std::erase_if(conflicting_deposits_, [&](const Deposit& other) { return other.id == deposit.id; });
     conflicting_deposits_.push_back(deposit);
@@ -136,7 +135,7 @@ bool DepositAttester::check_finished(const Entry& entry, const State& state) {
   // A retraction is sent at least once, because the attestation may still be in the lane.
   if (!deposit.is_retraction() || entry.due_height == Height()) return false;
   const auto member = find_member(*state.get_committee(), key_.get_public_key());
-  return !member || !tracker.has_open_attestation(*member, deposit.id);
+  return !member || !state.has_open_attestation(*member, deposit.id);
 }
 
 std::optional<Bytes> DepositAttester::poll_attestation(const State& state, const KeyRing& keys) {

@@ -29,7 +29,7 @@ class Version1DepositTest : public testing::Test {
 };
 
 TEST_F(Version1DepositTest, IdWithUnknownContentsRefusesTheRequestInALaterVersion) {
-  chain.is_dealing_version_1 = false;
+  chain.dealer_version = latest_protocol_version;
   for (int count = 0; count < 2'000 && chain.state.get_committee()->get_version() == first_protocol_version; ++count) {
     for (const ValidatorIndex validator : {0, 1, 2, 3}) {
       if (auto report = poll_version_report(chain.state, make_consensus_key(validator))) chain.submit_record(*report);

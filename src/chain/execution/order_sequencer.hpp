@@ -1,8 +1,8 @@
 // Puts a block's orders in the order of their arrival ranks, and keeps the deferred ones for the next block.
 #pragma once
 
-#include "execution/opened_block.hpp"
-#include "execution/stream_gap.hpp"
+#include "block_io/opened_block.hpp"
+#include "block_io/stream_gap.hpp"
 
 namespace tuvalo::execution {
 

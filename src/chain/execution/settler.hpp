@@ -2,7 +2,7 @@
 // The result is the same on every validator, whatever the pool.
 #pragma once
 
-#include "execution/effects.hpp"
+#include "block_io/effects.hpp"
 
 namespace tuvalo::execution {
 

@@ -323,11 +323,11 @@ TEST_F(Version1StakingTest, TheEpochEndsAsSoonAsAQuorumDealsForVersion2) {
   EXPECT_GT(chain.state.get_height(), Height(90));
 
   chain.run_blocks(min_epoch_blocks);
-  chain.is_dealing_version_1 = false;
+  chain.dealer_version = latest_protocol_version;
   chain.run_blocks(2);
   EXPECT_EQ(chain.state.get_committee()->get_version(), 2);
 
-  chain.is_dealing_version_1 = true;
+  chain.dealer_version = first_protocol_version;
   chain.run_blocks(150);
   EXPECT_EQ(chain.get_epoch(), Epoch(3)) << "no announcement returns to version 1";
 }

@@ -1,53 +1,18 @@
 #include "execution/state.hpp"
 
-#include "execution/state_data.hpp"
+#include "execution/migration.hpp"
 
 namespace tuvalo::execution {
 
 using namespace protocol;
 
-namespace {
+// Both alternatives have members of the same names, so each read is written once.
+struct State::Data {
+  std::variant<StateData, frozen::StateData> value;
+};
 
-constexpr uint32_t state_format_version = 3;
-
-// They follow the StateData in format 3. A state of protocol version 1 or 2 has format 2, which release 0.4.0 reads.
-auto get_format_3_fields(auto& data) {
-  return std::tie(data.operators.withdrawals.entry_counts, data.operators.schedule.suspended_settlements,
-                  data.deposits.last_sequences);
-}
-
-std::vector<uint64_t> get_funding_times_ms(const exchange::Exchange& exchange) {
-  std::vector<uint64_t> times_ms(exchange.get_market_count());
-  for (size_t market = 0; market < times_ms.size(); ++market) {
-    times_ms[market] = exchange.get_market_status(market).funding_time_ms;
-  }
-  return times_ms;
-}
-
-void report_funding(const exchange::Exchange& exchange, std::span<const uint64_t> previous_times_ms,
-                    PublicResult& result) {
-  for (size_t market = 0; market < previous_times_ms.size(); ++market) {
-    const MarketStatus status = exchange.get_market_status(market);
-    if (status.funding_time_ms != previous_times_ms[market]) {
-      result.funding_rates.push_back({static_cast<MarketId>(market), status.funding_rate_ppb});
-    }
-  }
-}
-
-Effects apply_block(StateData& state, Effects effects) {
-  const std::vector<uint64_t> funding_times_ms = get_funding_times_ms(state.exchange);
-  begin_block(state, effects);
-  const std::vector<Deposit> deposits = apply_records(state, effects);
-  apply_orders(state, deposits, state.sequencer.sequence_orders(*effects.block).sequence, effects);
-  report_funding(state.exchange, funding_times_ms, effects.public_result);
-  end_block(state, effects);
-  return effects;
-}
-
-}  // namespace
-
-State::State() : data_(std::make_unique<StateData>()) {}
-State::State(const State& other) : data_(std::make_unique<StateData>(*other.data_)) {}
+State::State() : data_(std::make_unique<Data>()) {}
+State::State(const State& other) : data_(std::make_unique<Data>(*other.data_)) {}
 State::State(State&& other) noexcept = default;
 State::~State() = default;
 
@@ -58,162 +23,215 @@ State& State::operator=(State other) noexcept {
 
 Result<State> State::create(const Genesis& genesis) {
   State state;
-  StateData& data = *state.data_;
-  data.committee = TUVALO_TRY(create_genesis_committee(genesis));
-  data.chain_id = data.committee->get_chain_id();
-  data.snapshot_blocks = genesis.snapshot_blocks;
-  data.parameters = genesis.parameters;
-  data.operators.staking = Staking(genesis);
-  data.operators.upgrades = Upgrades(genesis);
-  data.pending_epoch = PendingEpoch{Epoch(1), Height(0), data.committee->get_validators()};
-  // The first block publishes it like any later deposit to the fund.
-  data.insurance_deposits = genesis.insurance_fund;
-  for (const MarketParameters& market : genesis.markets) {
-    const auto added = data.exchange.add_market(market);
-    if (!added) return make_error("market {}: {}", data.exchange.get_market_count(), added.error().message);
-  }
+  if (genesis.protocol_version <= last_frozen_version) state.data_->value.emplace<frozen::StateData>();
+  TUVALO_TRY(std::visit([&](auto& data) { return load_genesis(data, genesis); }, state.data_->value));
   return state;
 }
 
-Effects State::apply(const OpenedBlockPtr& block) { return apply_block(*data_, {block}); }
-void State::follow_block(const OpenedBlockPtr& block) { apply_block(*data_, {.block = block, .is_complete = false}); }
+void State::migrate() {
+  if (auto* old_state = std::get_if<frozen::StateData>(&data_->value))
+    data_->value = migrate_state(std::move(*old_state));
+}
 
-const ChainId& State::get_chain_id() const { return data_->chain_id; }
-const EpochCursor& State::get_cursor() const { return data_->cursor; }
-const CommitteePtr& State::get_committee() const { return data_->committee; }
-const std::optional<EpochInfo>& State::get_next_epoch() const { return data_->next_epoch; }
-std::optional<PendingEpoch> State::get_pending_epoch() const { return find_pending_epoch(*data_); }
-const DepositTracker& State::get_deposits() const { return data_->deposits; }
-const exchange::Exchange& State::get_exchange() const { return data_->exchange; }
+Effects State::run_block(Effects effects) {
+  if (effects.block->block->version > last_frozen_version) migrate();
+  return std::visit([&](auto& data) { return apply_block(data, std::move(effects)); }, data_->value);
+}
+
+Effects State::apply(const OpenedBlockPtr& block) { return run_block({block}); }
+void State::follow_block(const OpenedBlockPtr& block) { run_block({.block = block, .is_complete = false}); }
+
+const DepositTracker& State::get_deposits() const { return std::get<StateData>(data_->value).deposits; }
+const exchange::Exchange& State::get_exchange() const { return std::get<StateData>(data_->value).exchange; }
+
+bool State::is_deposit_credited(uint64_t id) const {
+  return std::visit([&](const auto& data) { return data.deposits.is_credited(id); }, data_->value);
+}
+
+std::optional<bool> State::matches_credited(const Deposit& deposit) const {
+  return std::visit([&](const auto& data) { return data.deposits.matches_credited(deposit); }, data_->value);
+}
+
+bool State::has_open_attestation(ValidatorIndex validator, uint64_t id) const {
+  return std::visit([&](const auto& data) { return data.deposits.has_open_attestation(validator, id); }, data_->value);
+}
+
+Money State::get_insurance_fund() const {
+  return std::visit([](const auto& data) { return data.exchange.get_insurance_fund(); }, data_->value);
+}
+
+Money State::get_bad_debt() const {
+  return std::visit([](const auto& data) { return data.exchange.get_bad_debt(); }, data_->value);
+}
+
+const ChainId& State::get_chain_id() const {
+  return std::visit([&](const auto& data) -> const ChainId& { return data.chain_id; }, data_->value);
+}
+const EpochCursor& State::get_cursor() const {
+  return std::visit([&](const auto& data) -> const EpochCursor& { return data.cursor; }, data_->value);
+}
+const CommitteePtr& State::get_committee() const {
+  return std::visit([&](const auto& data) -> const CommitteePtr& { return data.committee; }, data_->value);
+}
+const std::optional<EpochInfo>& State::get_next_epoch() const {
+  return std::visit([&](const auto& data) -> const std::optional<EpochInfo>& { return data.next_epoch; }, data_->value);
+}
+std::optional<PendingEpoch> State::get_pending_epoch() const {
+  return std::visit([&](const auto& data) -> std::optional<PendingEpoch> { return find_pending_epoch(data); },
+                    data_->value);
+}
 
 std::optional<AccountView> State::get_account_summary(const AccountId& account) const {
-  const auto index = data_->accounts.find_index(account);
-  return index ? std::optional(data_->exchange.get_account_summary(*index)) : std::nullopt;
+  return std::visit(
+      [&](const auto& data) -> std::optional<AccountView> {
+        const auto index = data.accounts.find_index(account);
+        return index ? std::optional(data.exchange.get_account_summary(*index)) : std::nullopt;
+      },
+      data_->value);
 }
 
 std::vector<std::pair<ClientOrderId, ClientOrderId>> State::list_used_id_runs(const AccountId& account) const {
-  const auto index = data_->accounts.find_index(account);
-  if (!index) return {};
-  return data_->exchange.list_used_id_runs(*index);
+  return std::visit(
+      [&](const auto& data) -> std::vector<std::pair<ClientOrderId, ClientOrderId>> {
+        const auto index = data.accounts.find_index(account);
+        if (!index) return {};
+        return data.exchange.list_used_id_runs(*index);
+      },
+      data_->value);
 }
 
 std::optional<AccountView> State::get_account_view(const AccountId& account) const {
-  const auto index = data_->accounts.find_index(account);
-  return index ? std::optional(data_->exchange.get_account_view(*index)) : std::nullopt;
+  return std::visit(
+      [&](const auto& data) -> std::optional<AccountView> {
+        const auto index = data.accounts.find_index(account);
+        return index ? std::optional(data.exchange.get_account_view(*index)) : std::nullopt;
+      },
+      data_->value);
 }
 
 std::optional<std::vector<AuthorizeKey>> State::get_trade_keys(const AccountId& account) const {
-  const Account* entry = data_->accounts.find_account(account);
-  if (entry == nullptr) return std::nullopt;
-  std::vector<AuthorizeKey> keys = entry->trade_keys;
-  std::erase_if(keys, [&](const AuthorizeKey& key) { return key.expiry_time_ms < data_->time_ms; });
-  return keys;
+  return std::visit(
+      [&](const auto& data) -> std::optional<std::vector<AuthorizeKey>> {
+        const auto* entry = data.accounts.find_account(account);
+        if (entry == nullptr) return std::nullopt;
+        std::vector<AuthorizeKey> keys = entry->trade_keys;
+        std::erase_if(keys, [&](const AuthorizeKey& key) { return key.expiry_time_ms < data.time_ms; });
+        return keys;
+      },
+      data_->value);
 }
 
 std::optional<uint64_t> State::get_key_expiry_ms(const AccountId& account, const PublicKey& key) const {
-  if (crypto::derive_account_id(key) == account) return UINT64_MAX;
-  const Account* entry = data_->accounts.find_account(account);
-  const AuthorizeKey* trade_key = entry != nullptr ? entry->find_trade_key(key, data_->time_ms) : nullptr;
-  return trade_key != nullptr ? std::optional(trade_key->expiry_time_ms) : std::nullopt;
+  return std::visit(
+      [&](const auto& data) -> std::optional<uint64_t> {
+        if (crypto::derive_account_id(key) == account) return UINT64_MAX;
+        const auto* entry = data.accounts.find_account(account);
+        const AuthorizeKey* trade_key = entry != nullptr ? entry->find_trade_key(key, data.time_ms) : nullptr;
+        return trade_key != nullptr ? std::optional(trade_key->expiry_time_ms) : std::nullopt;
+      },
+      data_->value);
 }
 
 bool State::may_have_deposited(const AccountId& account, Money amount) const {
-  const Account* entry = data_->accounts.find_account(account);
-  return (entry != nullptr && (entry->is_funded || amount < min_first_deposit)) ||
-         data_->accounts.has_held_deposit(account, amount);
+  return std::visit(
+      [&](const auto& data) -> bool {
+        const auto* entry = data.accounts.find_account(account);
+        return (entry != nullptr && (entry->is_funded || amount < min_first_deposit)) ||
+               data.accounts.has_held_deposit(account, amount);
+      },
+      data_->value);
 }
 
 Height State::get_latest_update_height(const AccountId& account) const {
-  const Account* entry = data_->accounts.find_account(account);
-  return entry != nullptr ? entry->update_height : Height();
+  return std::visit(
+      [&](const auto& data) -> Height {
+        const auto* entry = data.accounts.find_account(account);
+        return entry != nullptr ? entry->update_height : Height();
+      },
+      data_->value);
 }
 
 std::vector<StreamGap> State::list_stream_gaps() const {
-  std::vector<StreamGap> gaps;
-  for (exchange::AccountIndex index = 0; index < data_->streams.get_account_count(); ++index)
-    data_->streams.list_gaps(index, data_->accounts[index].id, gaps);
-  data_->sequencer.list_gaps(gaps);
-  return gaps;
+  return std::visit(
+      [&](const auto& data) -> std::vector<StreamGap> {
+        std::vector<StreamGap> gaps;
+        for (exchange::AccountIndex index = 0; index < data.streams.get_account_count(); ++index)
+          data.streams.list_gaps(index, data.accounts[index].id, gaps);
+        data.sequencer.list_gaps(gaps);
+        return gaps;
+      },
+      data_->value);
 }
 
 std::vector<AccountActivity> State::list_funded_accounts() const {
-  std::vector<AccountActivity> accounts;
-  for (const AccountId& id : data_->accounts.list_ids()) {
-    const auto index = data_->accounts.find_index(id);
-    const Money collateral = index ? data_->exchange.get_collateral(*index) : data_->accounts.sum_held_deposits(id);
-    if (collateral.value > 0 || (index && data_->accounts[*index].is_funded)) accounts.push_back({id, collateral});
-  }
-  return accounts;
+  return std::visit(
+      [&](const auto& data) -> std::vector<AccountActivity> {
+        std::vector<AccountActivity> accounts;
+        for (const AccountId& id : data.accounts.list_ids()) {
+          const auto index = data.accounts.find_index(id);
+          const Money collateral = index ? data.exchange.get_collateral(*index) : data.accounts.sum_held_deposits(id);
+          if (collateral.value > 0 || (index && data.accounts[*index].is_funded)) accounts.push_back({id, collateral});
+        }
+        return accounts;
+      },
+      data_->value);
 }
 
 std::vector<MarketView> State::get_markets() const {
-  const exchange::Exchange& exchange = data_->exchange;
-  std::vector<MarketView> markets;
-  markets.reserve(exchange.get_market_count());
-  for (size_t market = 0; market < exchange.get_market_count(); ++market) {
-    markets.push_back({exchange.get_market_parameters(market), exchange.get_market_status(market)});
-  }
-  return markets;
+  return std::visit(
+      [&](const auto& data) -> std::vector<MarketView> {
+        const auto& exchange = data.exchange;
+        std::vector<MarketView> markets;
+        markets.reserve(exchange.get_market_count());
+        for (size_t market = 0; market < exchange.get_market_count(); ++market) {
+          markets.push_back({exchange.get_market_parameters(market), exchange.get_market_status(market)});
+        }
+        return markets;
+      },
+      data_->value);
 }
 
 std::vector<OraclePrice> State::compute_oracle_prices() const {
-  return data_->oracle.compute_prices(*data_->committee, data_->exchange.get_market_count(),
-                                      {data_->time_ms, data_->parameters.oracle_report_max_age_ms});
+  return std::visit(
+      [&](const auto& data) -> std::vector<OraclePrice> {
+        return data.oracle.compute_prices(*data.committee, data.exchange.get_market_count(),
+                                          {data.time_ms, data.parameters.oracle_report_max_age_ms});
+      },
+      data_->value);
 }
 
-const ChainParameters& State::get_parameters() const { return data_->parameters; }
+const ChainParameters& State::get_parameters() const {
+  return std::visit([&](const auto& data) -> const ChainParameters& { return data.parameters; }, data_->value);
+}
 
+// The frozen state has types of its own with the same encoding.
 StakingView State::get_staking_view() const {
-  const OperatorState& operators = data_->operators;
-  return {get_height(),
-          data_->committee->get_info(),
-          data_->parameters,
-          operators.staking.get_operators(),
-          operators.governance.get_open_proposals(),
-          operators.schedule.get_entries(),
-          operators.staking.get_totals(),
-          operators.upgrades};
+  const auto encode_view = [](const auto& data) {
+    const auto& operators = data.operators;
+    return encode(data.cursor.height, data.committee->get_info(), data.parameters, operators.staking.get_operators(),
+                  operators.governance.get_open_proposals(), operators.schedule.get_entries(),
+                  operators.staking.get_totals(), operators.upgrades);
+  };
+  return decode<StakingView>(std::visit(encode_view, data_->value)).value();
 }
 
 Result<> State::check_public_record(const SignedRecord& record) const {
-  OperatorState trial = data_->operators;
-  PublicResult result;
-  StakingContext context{get_height() + 1, data_->parameters, *data_->committee, result};
-  if (const auto* request = std::get_if<OperatorRequest>(&record.record)) {
-    return apply_request(trial, record.signer, *request, data_->exchange, context);
-  }
-  const auto* evidence = std::get_if<Evidence>(&record.record);
-  if (evidence == nullptr) return make_error("only operator requests and evidence can be submitted");
-  const ValidatorIndex offender = TUVALO_TRY(data_->evidence_window.verify_evidence(*data_->committee, *evidence));
-  TUVALO_TRY(trial.staking.slash(offender, context));
-  return {};
+  return std::visit([&](const auto& data) { return check_record(data, record); }, data_->value);
 }
 
 void State::encode_to(Encoder& encoder) const {
-  const uint32_t version = std::clamp<uint32_t>(data_->committee->get_version(), 2, state_format_version);
-  encoder.write(version, data_->committee->get_info(), *data_);
-  if (version >= 3) data_->accounts.encode_fill_counts(encoder);
-  if (version >= 3) encoder.write(get_format_3_fields(*data_));
+  std::visit([&](const auto& data) { encode_state(encoder, data); }, data_->value);
 }
 
 void State::decode_from(Decoder& decoder) {
-  const auto version = decoder.read<uint32_t>();
-  if (version == 0 || version > state_format_version) return decoder.fail("the state's format version is unknown");
-  const uint32_t outer_version = decoder.get_format_version();
-  decoder.set_format_version(version);
-  auto info = decoder.read<EpochInfo>();
-  data_ = std::make_unique<StateData>();
-  decoder.read(*data_);
-  if (version >= 3) data_->accounts.decode_fill_counts(decoder);
-  if (auto fields = get_format_3_fields(*data_); version >= 3) decoder.read(fields);
-  decoder.set_format_version(outer_version);
-  auto committee = Committee::create(data_->chain_id, std::move(info));
-  if (!committee) return decoder.fail("the validator set is invalid");
-  data_->committee = std::move(*committee);
-  if (!validate_parameters(data_->parameters) || data_->snapshot_blocks == 0) decoder.fail("a parameter is invalid");
-  if (!data_->operators.staking.is_conserved()) decoder.fail("stake is not conserved");
-  if (data_->accounts.get_count() != data_->exchange.get_account_count()) decoder.fail("the account counts differ");
-  if (data_->streams.get_account_count() > data_->accounts.get_count()) decoder.fail("a stream has no account");
+  const auto format = decoder.read<uint32_t>();
+  if (format == 0 || format > state_format) return decoder.fail("the state's format version is unknown");
+  const uint32_t outer_format = decoder.get_format_version();
+  decoder.set_format_version(format);
+  data_ = std::make_unique<Data>();
+  if (format <= frozen::last_format) data_->value.emplace<frozen::StateData>();
+  std::visit([&](auto& data) { decode_state(decoder, data); }, data_->value);
+  decoder.set_format_version(outer_format);
 }
 
 }  // namespace tuvalo::execution

@@ -1,15 +1,15 @@
 // The replicated state and its one transition. Equal blocks give equal effects and an equal encoding on every host.
 // Executing a block is open_block(), State::apply(), Settler::settle(); another copy of the State then calls
-// follow_block().
+// follow_block(). A chain of an earlier release runs on the library `frozen` until its first block of a later version.
 #pragma once
 
-#include "execution/effects.hpp"
+#include "block_io/effects.hpp"
+#include "exchange/exchange.hpp"
 #include "execution/staking_view.hpp"
 
 namespace tuvalo::execution {
 
 class DepositTracker;
-struct StateData;
 
 // Const functions may run concurrently with each other, but not with apply().
 class State {
@@ -55,9 +55,19 @@ class State {
   // Every account that has collateral or was once funded, registered or not. The counts are zero.
   std::vector<AccountActivity> list_funded_accounts() const;
   std::vector<StreamGap> list_stream_gaps() const;
-  const DepositTracker& get_deposits() const;
+  // See DepositTracker.
+  bool is_deposit_credited(uint64_t id) const;
+  std::optional<bool> matches_credited(const protocol::Deposit& deposit) const;
+  bool has_open_attestation(protocol::ValidatorIndex validator, uint64_t id) const;
   // False if `account` has certainly never been credited a deposit of `amount`.
   bool may_have_deposited(const protocol::AccountId& account, protocol::Money amount) const;
+  protocol::Money get_insurance_fund() const;
+  protocol::Money get_bad_debt() const;
+
+  // Moves a frozen state to the live rules, as the first block after protocol::last_frozen_version does.
+  void migrate();
+  // These two require a live state.
+  const DepositTracker& get_deposits() const;
   const exchange::Exchange& get_exchange() const;
 
   // Public reads.
@@ -74,7 +84,11 @@ class State {
   void decode_from(Decoder& decoder);
 
  private:
-  std::unique_ptr<StateData> data_;
+  struct Data;
+
+  Effects run_block(Effects effects);
+
+  std::unique_ptr<Data> data_;
 };
 
 }  // namespace tuvalo::execution

@@ -1,9 +1,9 @@
 // The parts of State, shared by the files that implement it.
 #pragma once
 
+#include "block_io/effects.hpp"
 #include "execution/accounts.hpp"
 #include "execution/deposit_tracker.hpp"
-#include "execution/effects.hpp"
 #include "execution/evidence_window.hpp"
 #include "execution/operations.hpp"
 #include "execution/oracle.hpp"
@@ -41,9 +41,20 @@ struct StateData {
                 since_format<2>, sequencer, streams, last_padded_height)
 };
 
-// The validator set that waits for its key. A version 1 epoch that has fixed none is followed by its own validators, so
-// it ends as soon as a quorum runs a release that deals them a key.
-std::optional<protocol::PendingEpoch> find_pending_epoch(const StateData& state);
+inline constexpr uint32_t state_format = 4;
+
+[[nodiscard]] Result<> load_genesis(StateData& data, const protocol::Genesis& genesis);
+// Applies `effects.block`.
+Effects apply_block(StateData& state, Effects effects);
+// See State::check_public_record().
+[[nodiscard]] Result<> check_record(const StateData& state, const protocol::SignedRecord& record);
+// The encoding starts with `state_format`.
+void encode_state(Encoder& encoder, const StateData& state);
+// Reads what follows the number of the format, which must be the decoder's format version.
+void decode_state(Decoder& decoder, StateData& state);
+
+// The validator set that waits for its key.
+inline std::optional<protocol::PendingEpoch> find_pending_epoch(const StateData& state) { return state.pending_epoch; }
 
 // The orders that one block executes, in that order. In version 1: one for each of its envelopes.
 using OrderSequence = std::span<const OpenedOrder* const>;

@@ -7,8 +7,8 @@
 #include <set>
 #include <vector>
 
+#include "block_io/stream_gap.hpp"
 #include "exchange/exchange.hpp"
-#include "execution/stream_gap.hpp"
 #include "protocol/account_update.hpp"
 
 namespace tuvalo::execution {

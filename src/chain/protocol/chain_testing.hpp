@@ -7,6 +7,7 @@
 #include "protocol/block.hpp"
 #include "protocol/genesis.hpp"
 #include "protocol/limits.hpp"
+#include "protocol/records.hpp"
 #include "protocol/signature_checker.hpp"
 
 namespace tuvalo::protocol {
@@ -45,6 +46,13 @@ inline Genesis make_test_genesis(const std::vector<uint64_t>& stakes_usd = {10'0
 inline Genesis with_protocol_version(Genesis genesis, ProtocolVersion version) {
   genesis.protocol_version = std::max(version, unstated_genesis_version);
   return genesis;
+}
+
+// The hash that validators acknowledge in a release whose highest protocol version is `version`.
+inline Hash compute_pending_hash(const PendingEpoch& pending, ProtocolVersion version) {
+  if (version > last_frozen_version) return compute_hash(pending);
+  return crypto::hash_encoded(
+      version == first_protocol_version ? PendingEpoch::version_1_tag : PendingEpoch::version_2_tag, pending);
 }
 
 class TestChain {

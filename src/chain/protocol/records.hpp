@@ -46,8 +46,9 @@ struct DepositAttestation {
 
 // The validator set of the next epoch, which waits for its key.
 struct PendingEpoch {
-  static constexpr std::string_view tag = "tuvalo/pending-epoch-2";
-  // Release 0.3.0 acknowledged the hash under this tag, so an announcement that names it starts an epoch of version 1.
+  static constexpr std::string_view tag = "tuvalo/pending-epoch-4";
+  // Earlier releases acknowledged the hash under these tags, so only an announcement with `tag` leaves their versions.
+  static constexpr std::string_view version_2_tag = "tuvalo/pending-epoch-2";  // and version 3
   static constexpr std::string_view version_1_tag = "tuvalo/pending-epoch";
   Epoch epoch;
   Height height;  // where it was fixed. A set that deals no key in time is replaced by a newer one.

@@ -8,7 +8,7 @@
 
 #include <map>
 
-#include "execution/key_ring.hpp"
+#include "block_io/key_ring.hpp"
 #include "protocol/records.hpp"
 #include "util/time.hpp"
 

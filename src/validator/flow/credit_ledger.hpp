@@ -10,7 +10,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 
-#include "execution/effects.hpp"
+#include "block_io/effects.hpp"
 #include "flow/grant.hpp"
 #include "flow/token_bucket.hpp"
 

@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "execution/key_ring.hpp"
+#include "block_io/key_ring.hpp"
 #include "ingress/backend.hpp"
 #include "util/time.hpp"
 

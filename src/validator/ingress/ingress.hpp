@@ -4,7 +4,7 @@
 // about to lead, it also promises the orders that clients and other ingresses send to it.
 #pragma once
 
-#include "execution/key_ring.hpp"
+#include "block_io/key_ring.hpp"
 #include "execution/settler.hpp"
 #include "flow/grant.hpp"
 #include "ingress/backend.hpp"

@@ -5,7 +5,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 
-#include "execution/effects.hpp"
+#include "block_io/effects.hpp"
 
 namespace tuvalo::ingress {
 

@@ -111,7 +111,7 @@ class Server final : public Ingress, public std::enable_shared_from_this<Server>
   static bool is_logged_in(const Session& session, const protocol::AccountId& account,
                            const protocol::PublicKey& signer);
   // False in an epoch of protocol version 1, which only finishes the blocks of an earlier release.
-  bool takes_orders() const { return epoch_proofs_.back().info.get_version() > protocol::first_protocol_version; }
+  bool takes_orders() const { return epoch_proofs_.back().info.get_version() > protocol::last_frozen_version; }
   std::optional<protocol::AdmissionRefusal> admit(Session& session, const crypto::PlainOrder& order,
                                                   const std::optional<ActionSummary>& action, bool needs_promise,
                                                   Instant now);

@@ -81,9 +81,7 @@ std::vector<Height> TradingChain::get_update_heights(size_t trader_index) const 
 Bytes TradingChain::make_key_announcement(const PendingEpoch& pending) {
   const crypto::EpochSecret secret = get_secret(pending.epoch);
   epoch_keys = epoch_keys.with_secret(pending.epoch, secret);
-  const Hash pending_hash = version_ == first_protocol_version
-                                ? crypto::hash_encoded(PendingEpoch::version_1_tag, pending)
-                                : compute_hash(pending);
+  const Hash pending_hash = compute_pending_hash(pending, version_);
   const KeyAcknowledgement statement{pending_hash, secret.derive_public_keys()};
   return sign_record(chain_id, KeyAnnouncement{statement, sign_by_first(statement, 3)}, validator_keys[0]);
 }

@@ -25,9 +25,8 @@ net::HttpResponse make_deposit_response(const api::PublicApi& api,
 
 net::HttpResponse make_solvency_response(const api::PublicApi& api, const execution::State* state) {
   if (state == nullptr) return api.make_error_response(503, "the validator is catching up");
-  const exchange::Exchange& exchange = state->get_exchange();
-  return api.make_json_response({{"insurance_fund_micro_usd", exchange.get_insurance_fund().value},
-                                 {"bad_debt_micro_usd", exchange.get_bad_debt().value}});
+  return api.make_json_response({{"insurance_fund_micro_usd", state->get_insurance_fund().value},
+                                 {"bad_debt_micro_usd", state->get_bad_debt().value}});
 }
 
 }  // namespace

@@ -4,7 +4,7 @@
 // Witnesses and verdicts play no part. The search calls a leaf absent only after it has read every block concerned.
 #pragma once
 
-#include "execution/key_ring.hpp"
+#include "block_io/key_ring.hpp"
 #include "protocol/absence.hpp"
 #include "protocol/leaf_prefix.hpp"
 

@@ -7,7 +7,7 @@
 
 #include <map>
 
-#include "execution/key_ring.hpp"
+#include "block_io/key_ring.hpp"
 #include "promises/slot_promises.hpp"
 #include "protocol/block.hpp"
 

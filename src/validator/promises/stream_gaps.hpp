@@ -5,8 +5,8 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 
-#include "execution/key_ring.hpp"
-#include "execution/stream_gap.hpp"
+#include "block_io/key_ring.hpp"
+#include "block_io/stream_gap.hpp"
 #include "protocol/block.hpp"
 
 namespace tuvalo::promises {

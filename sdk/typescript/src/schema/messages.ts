@@ -21,7 +21,7 @@ import { envelopeSize, witnessDigestSize } from "../crypto/envelope.js";
 import { EpochProof, Genesis, MerkleMultiProof, MerklePath, ResultCertificate } from "./chain.js";
 import { AccountSnapshot, AccountUpdate, MarketsSnapshot } from "./trading.js";
 
-export const protocolVersion = 3;
+export const protocolVersion = 4;
 /** The oldest version whose wire formats this SDK speaks. */
 export const oldestWireVersion = 2;
 export const maxSubmitEnvelopeCount = 512;

@@ -1,4 +1,4 @@
-#include "execution/deposit_seal.hpp"
+#include "block_io/deposit_seal.hpp"
 
 #include "crypto/aead.hpp"
 

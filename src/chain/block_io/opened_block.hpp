@@ -1,7 +1,7 @@
 // The first of execution's three steps: everything about a finalized block that needs no state, done in parallel.
 #pragma once
 
-#include "execution/key_ring.hpp"
+#include "block_io/key_ring.hpp"
 #include "protocol/records.hpp"
 #include "util/task_runner.hpp"
 

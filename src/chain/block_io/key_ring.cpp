@@ -1,4 +1,4 @@
-#include "execution/key_ring.hpp"
+#include "block_io/key_ring.hpp"
 
 #include "crypto/session_cache.hpp"
 

@@ -2,9 +2,8 @@
 // another thread while the next is applied.
 #pragma once
 
-#include "exchange/exchange.hpp"
-#include "execution/opened_block.hpp"
-#include "execution/stream_gap.hpp"
+#include "block_io/opened_block.hpp"
+#include "block_io/stream_gap.hpp"
 #include "protocol/account_update.hpp"
 #include "protocol/public_result.hpp"
 
@@ -29,7 +28,7 @@ struct AccountActivity {
 // An account that gets an update.
 struct TouchedAccount {
   protocol::AccountId id{};
-  std::optional<exchange::AccountIndex> index;  // absent if unregistered
+  std::optional<uint32_t> index;  // in the exchange; absent if unregistered
   protocol::Height previous_height;
   protocol::Money balance;
   crypto::StealthPublicKeys stealth_keys;  // set if note_count > 0

@@ -1,7 +1,7 @@
-#include "execution/opened_block.hpp"
+#include "block_io/opened_block.hpp"
 
+#include "block_io/deposit_seal.hpp"
 #include "crypto/possession.hpp"
-#include "execution/deposit_seal.hpp"
 #include "protocol/limits.hpp"
 #include "util/assert.hpp"
 

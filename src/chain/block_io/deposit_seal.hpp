@@ -1,7 +1,7 @@
 // Encrypts a list of deposits for the validators of one epoch. The public learns only its padded length.
 #pragma once
 
-#include "execution/key_ring.hpp"
+#include "block_io/key_ring.hpp"
 #include "protocol/records.hpp"
 
 namespace tuvalo::execution {

@@ -1,0 +1,1 @@
+tuvalo_add_library(block_io PUBLIC tuvalo_protocol)

@@ -1,0 +1,32 @@
+#include "frozen/exchange/account.hpp"
+
+namespace tuvalo::frozen::exchange {
+
+void Positions::build_keys() {
+  if (positions_.size() <= max_searched_count) {
+    keys_.resize(positions_.size());
+    std::ranges::transform(positions_, keys_.begin(), &Position::market);
+    return;
+  }
+  keys_.assign(positions_.back().market + 1, no_position);
+  for (size_t index = 0; index < positions_.size(); ++index) keys_[positions_[index].market] = index;
+}
+
+void Positions::release_memory() {
+  std::erase_if(positions_, std::mem_fn(&Position::is_erasable));
+  build_keys();
+  if (positions_.capacity() <= 2 * positions_.size() + 2) return;
+  positions_.shrink_to_fit();
+  keys_.shrink_to_fit();
+}
+
+Position& Positions::add(MarketId market) {
+  // Unused positions go only when the vector is full: a market maker empties and refills its positions all the time.
+  if (positions_.size() == positions_.capacity()) std::erase_if(positions_, std::mem_fn(&Position::is_erasable));
+  Position& position = *positions_.insert(std::ranges::lower_bound(positions_, market, {}, &Position::market),
+                                          Position{.market = market});
+  build_keys();
+  return position;
+}
+
+}  // namespace tuvalo::frozen::exchange

@@ -1,0 +1,25 @@
+// The dead-man switch: cancels an account's orders when the account stops renewing it.
+#pragma once
+
+#include "frozen/exchange/state.hpp"
+
+namespace tuvalo::frozen::exchange {
+
+// Requires an existing account and market.
+[[nodiscard]] TradingResult apply_action(State& state, AccountIndex account, const protocol::SetDeadManSwitch& action);
+
+// Fires the expired switches, earliest first, within the block's work.
+void fire_dead_man_switches(State& state);
+
+// Whether a switch that covers `market` has expired and waits for its turn to fire. Its orders must not fill.
+bool has_expired_switch(const State& state, AccountIndex account, MarketId market);
+
+// Whether a switch that covers `market` fired so recently that an order signed before it can still arrive.
+bool has_fired_switch(const State& state, AccountIndex account, MarketId market);
+
+// From version 3, refuses every order and every change that could trade after one of these switches.
+[[nodiscard]] TradingResult check_switches(const State& state, AccountIndex account, MarketId market);
+
+int64_t count_switches(const State& state, AccountIndex account);
+
+}  // namespace tuvalo::frozen::exchange

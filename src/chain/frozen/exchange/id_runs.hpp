@@ -1,0 +1,61 @@
+// Bounds the runs of one account's client order ids from protocol version 3 on.
+// docs/trading-rules.md, "Client order ids", has the rule.
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+
+#include "protocol/trading.hpp"
+
+namespace tuvalo::frozen::exchange {
+
+struct IdRun {
+  protocol::ClientOrderId first = 0;
+  protocol::ClientOrderId last = 0;
+  uint64_t last_insert = 0;
+  TUVALO_FIELDS(first, last, last_insert)
+
+  // This many ids from `first` on lie in or between closed gaps, and may be unused. Never all of the run.
+  uint64_t uncertain_count = 0;
+
+  // Extends this run over `next` and over any gap before it.
+  void append_run(const IdRun& next) {
+    if (last + 1 != next.first || next.uncertain_count > 0) uncertain_count = next.first - first + next.uncertain_count;
+    last = next.last;
+    last_insert = std::max(last_insert, next.last_insert);
+  }
+};
+
+// Ascending, neither overlapping nor adjacent.
+// An account that counts up has one run, which then needs no allocation and no cache miss of its own.
+using IdRuns = boost::container::small_vector<IdRun, 1>;
+
+// The ids `first`, `first` + `step`, ... up to `last`, any of which may be used. It says nothing of those in between.
+struct IdSeries {
+  protocol::ClientOrderId first = 0;
+  protocol::ClientOrderId last = 0;
+  uint32_t step = 0;
+  TUVALO_FIELDS(first, last, step)
+
+  bool contains(protocol::ClientOrderId id) const { return id >= first && id <= last && (id - first) % step == 0; }
+};
+
+// The lowest hashed id. It counts as used once the account may have forgotten a hashed id.
+inline constexpr protocol::ClientOrderId forgotten_ids_marker = uint64_t{1} << 62;
+
+struct IdRunLimits {
+  size_t skipped_gap_count = 0;  // Per bit length, the gaps within ascending sequences that stay open.
+  size_t run_count = 0;          // Outside the hashed range. At least `base_scattered_ids`.
+  size_t hashed_run_count = run_count;
+};
+
+// Forgets the oldest runs of the hashed range. Of the others, it moves old ones to `series` or closes old gaps.
+// Returns whether it forgot a run.
+bool compact_id_runs(IdRuns& runs, std::vector<IdSeries>& series, IdRunLimits limits);
+
+// The highest `last_insert` outside the `kept_count` most recently extended of `runs`, which must have more.
+uint64_t find_last_old_insert(const IdRuns& runs, size_t kept_count);
+
+// Keeps the `kept_count` most recently extended of `runs`, which must have more.
+void forget_older_runs(IdRuns& runs, size_t kept_count);
+
+}  // namespace tuvalo::frozen::exchange

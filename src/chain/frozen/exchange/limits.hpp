@@ -1,0 +1,92 @@
+// Every limit of the exchange. They are part of consensus: validators with different values compute different states.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+namespace tuvalo::frozen::exchange {
+
+// Magnitudes. They keep the amounts of one fill within 64 bits and every intermediate product within 128.
+inline constexpr int64_t max_size = int64_t{1} << 40;           // Lots in an order or a position.
+inline constexpr int64_t max_lot_value = int64_t{1} << 46;      // price x tick_lot_value.
+inline constexpr int64_t max_notional = int64_t{1} << 56;       // Of an order, or of a position when it grows.
+inline constexpr int64_t max_open_notional = int64_t{1} << 60;  // Open interest valued at a new oracle price.
+inline constexpr int64_t max_money = int64_t{1} << 62;          // Net deposits, and the amount of one event.
+
+// Counts. A chain-wide table that has reached its shared size admits accounts only up to their reserved share, and
+// nobody at twice that size (collateral.hpp).
+inline constexpr size_t max_market_count = 1'024;
+inline constexpr size_t max_tier_count = 16;
+inline constexpr uint32_t shared_resting_orders = 1 << 22;
+inline constexpr uint32_t shared_triggers = 1 << 21;
+inline constexpr uint32_t max_resting_orders_per_account = 1 << 17;
+inline constexpr uint32_t max_triggers_per_account = 256;
+inline constexpr uint32_t max_blocked_ids_per_account = 1 << 16;
+inline constexpr uint32_t min_dead_man_timeout_ms = 100;
+
+// Windows, in blocks. Each covers the longest time from the signing of an action to its execution.
+inline constexpr uint64_t blocked_id_blocks = 40;
+inline constexpr uint64_t fired_switch_blocks = 40;
+inline constexpr uint64_t recent_period_blocks = 64;  // Marks and ids are recent in their period and the next.
+inline constexpr uint64_t mark_day_ms = 86'400'000;   // The period of Market::daily_marks.
+
+// What collateral backs. Amounts are micro-USD.
+inline constexpr int64_t unfunded_entries = 2;
+inline constexpr int64_t base_entries = 16;
+inline constexpr int64_t collateral_per_entry = 1'000'000;
+inline constexpr int64_t unbacked_entry_factor = 4;  // Entries are removed only beyond this multiple of those backed.
+inline constexpr int64_t base_reserved_entries = 8;
+inline constexpr int64_t base_id_runs = 32;  // Runs of consecutive client order ids.
+inline constexpr int64_t collateral_per_id_run = 500'000'000;
+inline constexpr size_t remembered_id_runs = 1'024;  // The most that collateral can back.
+inline constexpr int64_t base_scattered_ids = 256;   // Runs of ids in no order. Collateral backs more, like entries.
+inline constexpr int64_t max_scattered_ids = 16'384;
+inline constexpr int64_t base_account_steps = 64;
+inline constexpr int64_t collateral_per_account_step = 25'000'000;
+inline constexpr int64_t max_account_steps = 1'024;
+inline constexpr int64_t base_reserved_steps = 8;
+inline constexpr int64_t collateral_per_reserved_step = 100'000'000'000;
+inline constexpr int64_t max_reserved_steps = 64;
+inline constexpr uint32_t trim_interval_blocks = 1'024;  // Between two checks of an account's unbacked state.
+
+// Work per block. A match step is one resting order or one deleveraged account that a taker visits.
+inline constexpr int64_t order_match_steps_per_block = 1 << 16;
+// No order gets shared steps once this many are used, because settling a fill costs several times more than matching
+// it. From version 3 it is also the most that one order gets.
+inline constexpr int64_t shared_step_threshold = 8'192;
+// Once all accounts have matched this many of their own steps, each keeps only its reserved steps.
+inline constexpr int64_t account_steps_per_block = 4'096;
+inline constexpr int64_t fill_or_kill_steps_per_block = 1 << 14;
+inline constexpr int64_t guaranteed_match_steps_per_order = 1;
+inline constexpr int64_t liquidation_match_steps_per_block = 4'096;
+inline constexpr int64_t triggers_per_block = 4'096;
+inline constexpr int64_t triggers_per_turn = 64;
+inline constexpr int64_t trigger_steps_per_block = 8'192;
+inline constexpr int64_t bulk_cancels_per_block = 8'192;
+inline constexpr int64_t guaranteed_cancels_per_action = 4;
+inline constexpr int64_t min_deferred_cancels_per_block = 4'096;
+inline constexpr int64_t deferred_cancels_per_turn = 16;
+// These count positions valued and orders cancelled.
+inline constexpr int64_t dead_man_work_per_block = 1 << 15;
+inline constexpr int64_t work_per_dead_man_switch = 8;
+inline constexpr int64_t discovery_work_per_block = 60'000;
+// Review gets what discovery leaves, within these bounds.
+inline constexpr int64_t min_review_work_per_block = 4'000;
+inline constexpr int64_t review_work_per_block = 20'000;
+inline constexpr int64_t liquidation_work_per_block = 30'000;
+// Positions that are valued in one pass over an account cost less than those found one at a time.
+inline constexpr int64_t positions_per_work_unit = 8;
+// Liquidation waits this long for discovery to finish, so that the worst account of a cascade goes first.
+inline constexpr uint32_t max_discovery_wait_blocks = 4;
+inline constexpr uint64_t deleverage_ranking_lifetime_ms = 1'000;
+inline constexpr int max_impact_levels = 1'000;
+inline constexpr int max_impact_orders = 4'096;
+
+// The values that differ in blocks of protocol version 1.
+namespace version_1 {
+inline constexpr int64_t guaranteed_match_steps_per_order = 64;
+inline constexpr int64_t liquidation_match_steps_per_block = 8'192;
+inline constexpr int64_t work_per_dead_man_switch = 1;
+}  // namespace version_1
+
+}  // namespace tuvalo::frozen::exchange

@@ -1,0 +1,183 @@
+// One market's parameters, mark, funding and risk indexes, and the margin that a position in it needs.
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <map>
+
+#include "frozen/exchange/account_set.hpp"
+#include "frozen/exchange/arithmetic.hpp"
+#include "frozen/exchange/limits.hpp"
+#include "frozen/exchange/order_books.hpp"
+
+namespace tuvalo::frozen::exchange {
+
+using RankedAccount = std::pair<int64_t, AccountIndex>;
+
+// The nodes of these trees are rarely cached. A linear search overlaps the misses within a node, and a binary one
+// cannot.
+template <class Compare>
+struct LinearSearchOrder : Compare {
+  using absl_btree_prefer_linear_node_search = std::true_type;  // NOLINT(readability-identifier-naming)
+};
+template <class Compare>
+using RankedAccountSet = absl::btree_set<RankedAccount, LinearSearchOrder<Compare>>;
+
+struct Tier {
+  int64_t notional_floor = 0;
+  int64_t initial_bps = 0;
+  int64_t maintenance_bps = 0;
+  Wide deduction = 0;  // In micro-USD x bps. It makes maintenance margin continuous at `notional_floor`.
+};
+
+struct ScoredAccount {
+  Wide score = 0;
+  AccountIndex account = 0;
+  TUVALO_FIELDS(score, account)
+  // The greatest closes first: the highest score, then the lowest index.
+  bool operator<(const ScoredAccount& other) const {
+    return score != other.score ? score < other.score : account > other.account;
+  }
+};
+
+// The accounts to auto-deleverage on one side. Scoring them may take several blocks.
+struct DeleverageRanking {
+  std::vector<ScoredAccount> heap;
+  uint64_t time_ms = 0;
+  AccountIndex next_holder = no_index;  // Where scoring continues. `no_index` once the ranking is complete.
+  AccountIndex requester = 0;           // The account whose position made `rebuild_count` rankings necessary.
+  uint8_t rebuild_count = 0;
+  TUVALO_FIELDS(heap, time_ms, next_holder, requester, rebuild_count)
+};
+
+// The extremes of the marks that were replaced within one period. Empty by default.
+struct MarkRange {
+  int64_t low = INT64_MAX;
+  int64_t high = 0;
+  TUVALO_FIELDS(low, high)
+
+  void add_mark(int64_t mark) { *this = {std::min(low, mark), std::max(high, mark)}; }
+};
+
+// What auto-deleveraging may take from the positions on one side, to close the bankrupt positions on the other.
+struct Shortfall {
+  Wide total = 0;
+  int64_t max_per_lot = 0;
+  bool operator==(const Shortfall&) const = default;
+
+  void add_position(int64_t lots, int64_t per_lot) {
+    total += multiply(per_lot, lots);
+    max_per_lot = std::max(max_per_lot, per_lot);
+  }
+  Wide compute_reserve(int64_t lots) const { return std::min(multiply(lots, max_per_lot), total); }
+};
+
+struct Market {
+  // Derived from the encoded fields by derive_values(). They come first because every order reads them.
+  int64_t lot_value = 0;  // Of one lot at the mark.
+  int64_t max_price = 0;
+  BySide<int64_t> band_limit;  // The highest buy and the lowest sell.
+  // Up to this many lots are in the first tier, and their notional x bps fits in 64 bits.
+  int64_t max_small_lots = 0;
+  uint64_t initial_bps_per_lot = 0;  // `lot_value` x the first tier's `initial_bps`.
+  std::vector<Tier> tiers;
+
+  protocol::MarketStatus status;
+  protocol::MarketParameters parameters;
+  Wide funding_index = 0;     // Cumulative funding per lot held long, in 10^-9 micro-USD.
+  int64_t funding_drift = 0;  // See get_review_level().
+  Wide premium_sum_ppb = 0;
+  int64_t premium_sample_count = 0;
+  int64_t insurance_drawn = 0;  // Net of this market's liquidation fees, never negative.
+  TUVALO_FIELDS(status.oracle_price, status.oracle_time_ms, status.funding_rate_ppb, status.funding_time_ms, parameters,
+                funding_index, funding_drift, premium_sum_ppb, premium_sample_count, insurance_drawn)
+
+  // The encoding of these and of `status.state` depends on the version.
+  BySide<DeleverageRanking> rankings;
+  std::array<MarkRange, 2> recent_marks;  // Of the current period, then the previous.
+  std::array<MarkRange, 2> daily_marks;   // Of the last two days with a report outside a pause, the later first.
+  uint8_t correction_period_count = 0;    // For which `recent_marks` still hold a mark that a pause kept.
+  bool has_kept_mark = false;             // From the end of a pause until the next report.
+  int64_t announced_price = 0;            // Of a settlement that waits, or zero.
+  // What each holder's cross group realized as losses in other markets during the last pause.
+  std::map<AccountIndex, Wide> losses_in_pause;
+
+  // Derived from the accounts. `Side::buy` holds the longs.
+  MarketId id = 0;
+  Wide open_interest = 0;
+  BySide<AccountSet> holders;
+  BySide<RankedAccountSet<std::greater<>>> review_index;
+  BySide<Shortfall> shortfalls;  // See shortfall.hpp.
+  bool reserves_profit = false;  // Follows is_mark_distrusted().
+  bool holds_notional = false;   // Follows !is_fresh() from version 3.
+
+  void derive_values();
+
+  int64_t get_mark() const { return status.oracle_price.value; }
+  bool is_mark_stale(uint64_t time_ms) const {
+    return get_mark() == 0 || (time_ms - status.oracle_time_ms > parameters.oracle_max_age_ms && !is_settled());
+  }
+  // Whether positions may be liquidated at the mark, and their profit withdrawn.
+  bool is_fresh(uint64_t time_ms) const { return !is_mark_stale(time_ms) && !is_paused(); }
+  bool is_paused() const { return status.state == protocol::MarketState::paused; }
+  // The mark that a pause kept may be the wrong price that caused it.
+  bool is_mark_distrusted() const { return is_paused() || has_kept_mark; }
+  bool is_settled() const { return status.state == protocol::MarketState::settled; }
+  // Whether trigger orders fire and funding accrues.
+  bool is_active(uint64_t time_ms) const { return is_fresh(time_ms) && !is_settled(); }
+  bool has_shortfall() const { return shortfalls[Side::buy].total + shortfalls[Side::sell].total > 0; }
+  // Whether orders must wait for the liquidation of a bankrupt position before they match.
+  bool is_matching_suspended(uint64_t time_ms) const { return has_shortfall() && is_active(time_ms); }
+  // The most ticks by which a mark of `ranges` was better than the current one for a position on `side`.
+  int64_t compute_adverse_ticks(Side side, const std::array<MarkRange, 2>& ranges) const {
+    int64_t ticks = 0;
+    for (const MarkRange& range : ranges)
+      ticks = std::max(ticks, side == Side::buy ? range.high - get_mark() : get_mark() - range.low);
+    return std::min(ticks, max_price);
+  }
+  int64_t get_worst_price(Side side) const { return side == Side::buy ? 1 : max_price; }
+  // Requires `price` <= `max_price`.
+  Wide get_notional(int64_t price, int64_t size) const { return multiply(price * parameters.tick_lot_value, size); }
+  uint16_t get_max_leverage() const { return static_cast<uint16_t>(bps_scale / tiers.front().initial_bps); }
+
+  // A value that falls by at least as much as one lot on `side` loses to the mark and to funding.
+  int64_t get_review_level(Side side) const { return get_sign(side) * lot_value - funding_drift; }
+
+  const Tier& find_tier(Wide notional) const {
+    const Tier* tier = &tiers.back();
+    while (notional < tier->notional_floor) --tier;
+    return *tier;
+  }
+
+  // `leverage` 0 stands for the highest that the tier allows.
+  Wide compute_initial_margin(int64_t lots, uint16_t leverage) const {
+    if (lots > max_small_lots) [[unlikely]]
+      return compute_tiered_initial_margin(lots, leverage);
+    return compute_small_initial_margin(lots, leverage);
+  }
+
+  Wide compute_initial_margin_change(int64_t old_lots, int64_t new_lots, uint16_t leverage) const {
+    if (std::max(old_lots, new_lots) > max_small_lots) [[unlikely]] {
+      return compute_tiered_initial_margin(new_lots, leverage) - compute_tiered_initial_margin(old_lots, leverage);
+    }
+    return compute_small_initial_margin(new_lots, leverage) - compute_small_initial_margin(old_lots, leverage);
+  }
+
+  Wide compute_maintenance_margin(int64_t lots) const {
+    const Wide notional = multiply(lots, lot_value);
+    const Tier& tier = find_tier(notional);
+    return divide_up(notional * tier.maintenance_bps - tier.deduction, bps_scale);
+  }
+
+  // The definition, for any number of lots.
+  Wide compute_tiered_initial_margin(int64_t lots, uint16_t leverage) const;
+
+  // The same value in 64-bit arithmetic. Requires `lots` <= `max_small_lots`.
+  int64_t compute_small_initial_margin(uint64_t lots, uint16_t leverage) const {
+    const uint64_t tier_margin = (lots * initial_bps_per_lot + bps_scale - 1) / bps_scale;
+    if (leverage == 0) return static_cast<int64_t>(tier_margin);
+    return static_cast<int64_t>(std::max(tier_margin, (lots * lot_value + leverage - 1) / leverage));
+  }
+};
+
+}  // namespace tuvalo::frozen::exchange

@@ -1,0 +1,54 @@
+// Adds and removes resting and trigger orders, keeping the books, the indexes and the reserved margin in step.
+#pragma once
+
+#include "frozen/exchange/margin.hpp"
+
+namespace tuvalo::frozen::exchange {
+
+inline void add_resting_order(State& state, Account& account, Position& position, const Order& order) {
+  state.books.insert(order, position.get_order_list(order.reduce_only));
+  ++account.resting_order_count;
+  if (!order.reduce_only) add_open_size(state.markets[order.market], position, order.side, order.size, account.cross);
+}
+
+// Removes the order without an event and releases its margin.
+inline void remove_resting_order(State& state, OrderIndex index) {
+  const Order& order = state.books[index];
+  Account& account = state.accounts[order.account];
+  Position& position = *account.positions.find(order.market);
+  if (!order.reduce_only) add_open_size(state.markets[order.market], position, order.side, -order.size, account.cross);
+  --account.resting_order_count;
+  state.books.remove(index, position.get_order_list(order.reduce_only));
+}
+
+inline void cancel_resting_order(State& state, OrderIndex index, CancelReason reason) {
+  const Order& order = state.books[index];
+  state.emit(order.account,
+             protocol::OrderCancelledEvent{order.client_order_id, order.market, reason, Size(order.size)});
+  remove_resting_order(state, index);
+}
+
+// Lowers the remaining size by `lots`, less than all of it, and releases their margin.
+void shrink_resting_order(State& state, OrderIndex index, int64_t lots);
+
+// The direction of the mark that fires `order`: `Side::buy` for upward.
+Side get_trigger_direction(const protocol::PlaceOrder& order);
+inline bool is_trigger_due(const protocol::PlaceOrder& order, int64_t mark) {
+  return get_sign(get_trigger_direction(order)) * (mark - order.trigger_price.value) >= 0;
+}
+void add_trigger_order(State& state, AccountIndex account, const TriggerOrder& trigger);
+// Requires that the order exists.
+TriggerOrder remove_trigger_order(State& state, OrderKey key);
+// An order that was cancelled earlier keeps its reason.
+void cancel_trigger_order(State& state, OrderKey key, CancelReason reason);
+
+// Calls `visit(trigger)` for the account's trigger orders by client order id, cancelled ones included.
+void visit_trigger_orders(auto& state, AccountIndex account, auto&& visit) {
+  if (state.accounts[account].trigger_count + state.accounts[account].cancelled_trigger_count == 0) return;
+  for (auto entry = state.triggers.lower_bound({account, 0});
+       entry != state.triggers.end() && entry->first.account == account; ++entry) {
+    visit(entry->second);
+  }
+}
+
+}  // namespace tuvalo::frozen::exchange

@@ -1,0 +1,377 @@
+// The resting orders of every market in price-time priority. It knows nothing of margin.
+// Price levels are the leaves of a two-level radix tree with bitmaps: 16 levels in a page, 64 pages in a directory.
+// Adding, finding, shrinking and removing an order take constant time, and the B-tree that orders the directories
+// changes only when a directory is created or released.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <bit>
+#include <functional>
+
+#include "frozen/exchange/exchange.hpp"
+#include "frozen/exchange/order_table.hpp"
+
+namespace tuvalo::frozen::exchange {
+
+using protocol::ClientOrderId;
+using protocol::MarketId;
+using protocol::Side;
+using OrderIndex = uint32_t;
+
+// Two values, one for each side.
+template <class T>
+struct BySide {
+  std::array<T, 2> values{};
+  TUVALO_FIELDS(values)
+  T& operator[](Side side) { return values[static_cast<size_t>(side)]; }
+  const T& operator[](Side side) const { return values[static_cast<size_t>(side)]; }
+};
+
+inline constexpr std::array both_sides{Side::buy, Side::sell};
+
+constexpr int64_t get_sign(Side side) {
+  static_assert(static_cast<int>(Side::buy) == 0 && static_cast<int>(Side::sell) == 1);
+  // Arithmetic, because a branch on the side of an order is unpredictable.
+  return 1 - 2 * static_cast<int64_t>(side);
+}
+
+inline constexpr int generation_bits = 24;
+
+// The orders of one account in one market, newest first. Advancing `generation` cancels them all in constant time.
+struct OrderList {
+  OrderIndex first = no_index;
+  uint32_t count = 0;
+  uint32_t generation : generation_bits = 0;
+};
+
+struct alignas(64) Order {
+  ClientOrderId client_order_id = 0;
+  int64_t price = 0;
+  int64_t size = 0;  // Remaining.
+  int64_t filled_size = 0;
+  AccountIndex account = 0;
+  MarketId market = 0;
+  Side side = Side::buy;
+  bool post_only = false;
+  bool reduce_only = false;
+  TUVALO_FIELDS(client_order_id, price, size, filled_size, account, post_only, reduce_only)
+
+  uint32_t generation : generation_bits = 0;  // That of its OrderList when it was inserted.
+  uint32_t page = no_index;                   // `no_index` while the order is detached from its price level.
+  OrderIndex previous_in_level = no_index;
+  OrderIndex next_in_level = no_index;
+  OrderIndex previous_in_position = no_index;
+  OrderIndex next_in_position = no_index;
+};
+static_assert(sizeof(Order) == 64, "an order fills one cache line");
+
+struct OrderKey {
+  AccountIndex account = 0;
+  ClientOrderId client_order_id = 0;
+  TUVALO_FIELDS(account, client_order_id)
+  auto operator<=>(const OrderKey&) const = default;
+};
+
+// Keyed per process, because traders choose the ids. No table that uses it is ever iterated.
+class OrderKeyHash {
+ public:
+  using is_avalanching = void;  // NOLINT(readability-identifier-naming)
+  OrderKeyHash();
+  size_t operator()(const OrderKey& key) const {
+    return fold(fold(key.client_order_id ^ seed_, (seed_ >> 7) ^ key.account), 0x9e37'79b9'7f4a'7c15);
+  }
+
+ private:
+  static uint64_t fold(uint64_t left, uint64_t right) {
+    const auto product = static_cast<unsigned __int128>(left) * right;
+    return static_cast<uint64_t>(product) ^ static_cast<uint64_t>(product >> 64);
+  }
+
+  uint64_t seed_;
+};
+
+class OrderBooks {
+ public:
+  OrderBooks();
+  void add_market() { books_.emplace_back(); }
+  uint32_t get_order_count() const { return orders_.get_count(); }
+  // The most orders that the books have held, which is what detach_where() scans.
+  uint32_t get_peak_order_count() const { return orders_.get_end_index(); }
+  const Order& operator[](OrderIndex index) const { return orders_[index]; }
+
+  // Returns `no_index` if there is none.
+  OrderIndex find_order(const OrderKey& key) const {
+    const size_t hash = compute_hash(key);
+    return shards_[get_shard(hash)].find(static_cast<uint32_t>(hash), [&](OrderIndex index) {
+      return orders_[index].client_order_id == key.client_order_id && orders_[index].account == key.account;
+    });
+  }
+
+  // For prefetching: the first reads nothing, and the second reads only what the first loaded.
+  void prefetch_slot(size_t hash) const { shards_[get_shard(hash)].prefetch(static_cast<uint32_t>(hash)); }
+  OrderIndex find_probable_order(size_t hash) const {
+    return shards_[get_shard(hash)].find(static_cast<uint32_t>(hash), [](OrderIndex /*index*/) { return true; });
+  }
+  size_t compute_hash(const OrderKey& key) const { return key_hash_(key); }
+
+  // Whether a taker on `taker_side`, limited at `limit_price`, can trade.
+  bool is_crossing(MarketId market, Side taker_side, int64_t limit_price) const {
+    return books_[market].values[1 - static_cast<size_t>(taker_side)].best_key >= -get_sign(taker_side) * limit_price;
+  }
+
+  // Returns the first order of `side` that a taker limited at `limit_price` can trade with, or `no_index`.
+  OrderIndex find_match(MarketId market, Side side, int64_t limit_price) const {
+    const BookSide& book = books_[market][side];
+    if (book.best_key < get_sign(side) * limit_price) return no_index;
+    return pages_[book.best_page].levels[get_level_slot(book.best_key)].first;
+  }
+
+  // Queues `order` last at its price, and links it first in `list`.
+  void insert(const Order& order, OrderList& list) { attach(insert_detached(order, list)); }
+  // A detached order can be found by its key and through `list`, but is in no price level.
+  OrderIndex insert_detached(const Order& order, OrderList& list);
+  void detach(OrderIndex index);
+  // Detaches every order that satisfies `predicate`. It scans the orders' memory instead of following their links.
+  void detach_where(const std::function<bool(const Order&)>& predicate);
+  void remove(OrderIndex index, OrderList& list);
+  void move_to_front(OrderIndex index, OrderList& list) {
+    unlink(index, list);
+    link(index, list);
+  }
+  // Lowers the remaining size by `size`, of which `filled_size` was traded. The order keeps its priority.
+  void reduce(OrderIndex index, int64_t size, int64_t filled_size);
+
+  struct Level {
+    OrderIndex first = no_index;
+    OrderIndex last = no_index;
+  };
+
+  // For prefetching: the level that an order would join, or null if finding it would take a search. It reads no page.
+  const Level* find_cached_level(MarketId market, Side side, int64_t price) const {
+    const int64_t key = get_sign(side) * price;
+    const CachedDirectory& cached = books_[market][side].cache[get_cache_slot(get_directory_key(key))];
+    if (cached.key != get_directory_key(key)) return nullptr;
+    const Directory& directory = directories_[cached.index];
+    if ((directory.occupied >> get_page_slot(key) & 1) == 0) return nullptr;
+    return &pages_[directory.pages[get_page_slot(key)]].levels[get_level_slot(key)];
+  }
+  // These prefetch what remove() writes, without and with the order's slot in the table.
+  void prefetch_neighbors(const Order& order) const;
+  void prefetch_removal(const Order& order) const {
+    prefetch_neighbors(order);
+    prefetch_slot(compute_hash({order.account, order.client_order_id}));
+  }
+
+  // Calls `visit(price, level)`, best price first, while it returns true.
+  void visit_levels(MarketId market, Side side, auto&& visit) const {
+    for (const auto& [directory_key, index] : books_[market][side].directories) {
+      const Directory& directory = directories_[index];
+      for (uint64_t pages = directory.occupied; pages != 0; pages ^= std::bit_floor(pages)) {
+        const Page& page = pages_[directory.pages[get_highest_slot(pages)]];
+        for (uint64_t levels = page.occupied; levels != 0; levels ^= std::bit_floor(levels)) {
+          const int64_t key = make_key(directory_key, pages, levels);
+          if (!visit(get_sign(side) * key, page.levels[get_level_slot(key)])) return;
+        }
+      }
+    }
+  }
+
+  // Calls `visit(order)` in priority order while it returns true.
+  void visit_orders(MarketId market, Side side, auto&& visit) const {
+    visit_levels(market, side, [&](int64_t /*price*/, const Level& level) {
+      OrderIndex index = level.first;
+      while (index != no_index && visit(orders_[index])) index = orders_[index].next_in_level;
+      return index == no_index;
+    });
+  }
+
+  // Calls `visit(index, order)`, newest first.
+  void visit_list(const OrderList& list, auto&& visit) const {
+    for (OrderIndex index = list.first; index != no_index; index = orders_[index].next_in_position) {
+      visit(index, orders_[index]);
+    }
+  }
+
+  // Follows the `next` links from all of `cursors` in lockstep, so that the cache misses of different chains overlap.
+  // Calls `visit(chain_index, order)` for the first `max_length` orders of each chain.
+  void visit_chains(std::span<OrderIndex> cursors, OrderIndex Order::* next, size_t max_length, auto&& visit) const {
+    for (bool has_more = true; has_more && max_length-- > 0;) {
+      has_more = false;
+      for (size_t chain = 0; chain < cursors.size(); ++chain) {
+        if (cursors[chain] == no_index) continue;
+        visit(chain, orders_[cursors[chain]]);
+        cursors[chain] = orders_[cursors[chain]].*next;
+        if (cursors[chain] != no_index) prefetch_line(&orders_[cursors[chain]]);
+        has_more = true;
+      }
+    }
+  }
+
+ private:
+  static constexpr int page_bits = 4;
+  static constexpr int directory_bits = 6;
+  static constexpr int64_t no_key = INT64_MIN;
+
+  // A released page or directory is empty, so it is reused without being initialized again.
+  struct Page {
+    uint32_t occupied = 0;  // A bit for each level that has an order.
+    uint32_t directory = no_index;
+    std::array<Level, 1 << page_bits> levels;
+  };
+
+  struct Directory {
+    uint64_t occupied = 0;  // A bit for each valid element of `pages`.
+    std::array<uint32_t, 1 << directory_bits> pages{};
+  };
+
+  struct CachedDirectory {
+    int64_t key = no_key;
+    uint32_t index = no_index;
+  };
+
+  struct BookSide {
+    int64_t best_key = no_key;
+    uint32_t best_page = no_index;
+    uint32_t cached_count = 0;
+    uint64_t occupied_cache_slots = 0;  // A bit for each cached directory that has an order.
+    absl::btree_map<int64_t, uint32_t, std::greater<>> directories;
+    // Direct-mapped, in front of `directories`. Only a cached directory may be empty: it is kept until it is evicted,
+    // because a thin book would otherwise create and release one for most orders.
+    std::array<CachedDirectory, 64> cache;
+  };
+
+  // A level's key is sign x price, so the best level of either side has the highest key.
+  static int64_t get_key(const Order& order) { return get_sign(order.side) * order.price; }
+  static size_t get_level_slot(int64_t key) { return key & ((1 << page_bits) - 1); }
+  static size_t get_page_slot(int64_t key) { return (key >> page_bits) & ((1 << directory_bits) - 1); }
+  static int64_t get_directory_key(int64_t key) { return key >> (page_bits + directory_bits); }
+  static size_t get_cache_slot(int64_t directory_key) { return directory_key & 63; }
+  static int get_highest_slot(uint64_t bits) { return 63 - std::countl_zero(bits); }
+  // The key of the highest of `level_bitmap` in the highest of `page_bitmap`.
+  static int64_t make_key(int64_t directory_key, uint64_t page_bitmap, uint64_t level_bitmap) {
+    return (((directory_key << directory_bits) + get_highest_slot(page_bitmap)) << page_bits) +
+           get_highest_slot(level_bitmap);
+  }
+
+  void load_directory(BookSide& book, int64_t directory_key);
+  void release_directory(BookSide& book, int64_t directory_key, uint32_t index);
+  CachedDirectory find_best_directory(const BookSide& book) const;
+  void update_best_level(BookSide& book);
+  void attach(OrderIndex index);
+  void link(OrderIndex index, OrderList& list);
+  void unlink(OrderIndex index, OrderList& list);
+  uint32_t find_or_add_page(BookSide& book, int64_t key);
+  void release_level(BookSide& book, int64_t key, uint32_t page_index);
+
+  // Sharded so that a rehash moves a small share of the orders.
+  static constexpr size_t shard_count = 64;
+  static size_t get_shard(size_t hash) { return (hash >> 32) % shard_count; }
+
+  Pool<Order> orders_;
+  Pool<Page> pages_;
+  Pool<Directory> directories_;
+  std::vector<BySide<BookSide>> books_;
+  OrderKeyHash key_hash_;
+  std::array<OrderTable, shard_count> shards_;
+};
+
+// These are inline so that a new order goes from registers to its slot without a copy on the stack.
+
+inline uint32_t OrderBooks::find_or_add_page(BookSide& book, int64_t key) {
+  const int64_t directory_key = get_directory_key(key);
+  CachedDirectory& cached = book.cache[get_cache_slot(directory_key)];
+  if (cached.key != directory_key) [[unlikely]]
+    load_directory(book, directory_key);
+  Directory& directory = directories_[cached.index];
+  const size_t slot = get_page_slot(key);
+  if ((directory.occupied >> slot & 1) == 0) {
+    directory.occupied |= uint64_t{1} << slot;
+    book.occupied_cache_slots |= uint64_t{1} << get_cache_slot(directory_key);
+    directory.pages[slot] = pages_.allocate();
+    pages_[directory.pages[slot]].directory = cached.index;
+  }
+  return directory.pages[slot];
+}
+
+inline void OrderBooks::release_level(BookSide& book, int64_t key, uint32_t page_index) {
+  Page& page = pages_[page_index];
+  page.occupied ^= 1U << get_level_slot(key);
+  if (page.occupied == 0) {
+    pages_.release(page_index);
+    Directory& directory = directories_[page.directory];
+    directory.occupied ^= uint64_t{1} << get_page_slot(key);
+    const int64_t directory_key = get_directory_key(key);
+    const size_t slot = get_cache_slot(directory_key);
+    if (book.cache[slot].key == directory_key) {
+      book.occupied_cache_slots &= ~(static_cast<uint64_t>(directory.occupied == 0) << slot);
+    } else if (directory.occupied == 0) {
+      release_directory(book, directory_key, page.directory);
+    }
+  }
+  if (key == book.best_key) update_best_level(book);
+}
+
+inline void OrderBooks::attach(OrderIndex index) {
+  Order& order = orders_[index];
+  BookSide& book = books_[order.market][order.side];
+  const int64_t key = get_key(order);
+  order.page = find_or_add_page(book, key);
+  book.best_page = key > book.best_key ? order.page : book.best_page;
+  book.best_key = std::max(book.best_key, key);
+  Page& page = pages_[order.page];
+  Level& level = page.levels[get_level_slot(key)];
+  if (level.last == no_index) page.occupied |= 1U << get_level_slot(key);
+  order.previous_in_level = level.last;
+  order.next_in_level = no_index;
+  (level.last == no_index ? level.first : orders_[level.last].next_in_level) = index;
+  level.last = index;
+}
+
+inline void OrderBooks::detach(OrderIndex index) {
+  Order& order = orders_[index];
+  const int64_t key = get_key(order);
+  Level& level = pages_[order.page].levels[get_level_slot(key)];
+  (level.first == index ? level.first : orders_[order.previous_in_level].next_in_level) = order.next_in_level;
+  (level.last == index ? level.last : orders_[order.next_in_level].previous_in_level) = order.previous_in_level;
+  if (level.first == no_index) release_level(books_[order.market][order.side], key, order.page);
+  order.page = no_index;
+}
+
+inline void OrderBooks::link(OrderIndex index, OrderList& list) {
+  Order& order = orders_[index];
+  order.previous_in_position = no_index;
+  order.next_in_position = list.first;
+  if (list.first != no_index) orders_[list.first].previous_in_position = index;
+  list.first = index;
+  ++list.count;
+}
+
+inline void OrderBooks::unlink(OrderIndex index, OrderList& list) {
+  const Order& order = orders_[index];
+  (list.first == index ? list.first : orders_[order.previous_in_position].next_in_position) = order.next_in_position;
+  if (order.next_in_position != no_index) {
+    orders_[order.next_in_position].previous_in_position = order.previous_in_position;
+  }
+  --list.count;
+}
+
+inline OrderIndex OrderBooks::insert_detached(const Order& order, OrderList& list) {
+  const OrderIndex index = orders_.add(order);
+  orders_[index].generation = list.generation;
+  link(index, list);
+  const size_t hash = compute_hash({order.account, order.client_order_id});
+  shards_[get_shard(hash)].insert(static_cast<uint32_t>(hash), index);
+  return index;
+}
+
+inline void OrderBooks::remove(OrderIndex index, OrderList& list) {
+  const Order& order = orders_[index];
+  if (order.page != no_index) detach(index);
+  unlink(index, list);
+  const size_t hash = compute_hash({order.account, order.client_order_id});
+  shards_[get_shard(hash)].erase(static_cast<uint32_t>(hash), index);
+  orders_.release(index);
+}
+
+}  // namespace tuvalo::frozen::exchange

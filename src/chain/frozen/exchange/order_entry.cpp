@@ -1,0 +1,383 @@
+#include "frozen/exchange/order_entry.hpp"
+
+#include "frozen/exchange/bulk_cancel.hpp"
+#include "frozen/exchange/collateral.hpp"
+#include "frozen/exchange/dead_man_switch.hpp"
+#include "frozen/exchange/market_state.hpp"
+#include "frozen/exchange/matching.hpp"
+#include "frozen/exchange/open_orders.hpp"
+#include "protocol/hashed_ids.hpp"
+
+namespace tuvalo::frozen::exchange {
+namespace {
+
+using protocol::OrderType;
+using protocol::PlaceOrder;
+using protocol::TimeInForce;
+using protocol::TriggerType;
+
+// An order on its way into the book.
+struct Entry {
+  Market& market;
+  Account& account;
+  Position& position;
+  Taker taker;
+  TimeInForce time_in_force;
+  bool is_crossing;
+
+  // Not an aggregate, because GCC would clear it and then copy a temporary Taker into it, which stalls on every field.
+  Entry(State& state, AccountIndex index, const PlaceOrder& order);
+};
+
+bool can_rest(TimeInForce time_in_force) {
+  return time_in_force == TimeInForce::gtc || time_in_force == TimeInForce::post_only;
+}
+
+int64_t compute_limit_price(const Market& market, const PlaceOrder& order) {
+  if (order.type == OrderType::limit) return order.price.value;
+  const int64_t slippage = market.get_mark() * order.max_slippage_bps / bps_scale;
+  return order.side == Side::buy ? std::min(market.get_mark() + slippage, market.band_limit[Side::buy])
+                                 : std::max(market.get_mark() - slippage, market.band_limit[Side::sell]);
+}
+
+Entry::Entry(State& state, AccountIndex index, const PlaceOrder& order)
+    : market(state.markets[order.market]),
+      account(state.accounts[index]),
+      position(account.positions.find_or_add(order.market)),
+      time_in_force(order.time_in_force) {
+  if (order.type == OrderType::market && time_in_force != TimeInForce::fok) time_in_force = TimeInForce::ioc;
+  const int64_t price = compute_limit_price(market, order);
+  taker.account = index;
+  taker.client_order_id.emplace(order.client_order_id);
+  taker.side = order.side;
+  taker.limit_price = price;
+  taker.remaining_size = order.size.value;
+  taker.reduce_only = order.reduce_only;
+  is_crossing = state.books.is_crossing(order.market, order.side, price) &&
+                find_open_match(state, order.market, get_opposite(order.side), price) != no_index;
+  if (is_crossing) taker.steps_left = compute_step_limit(state, account, StepKind::match);
+}
+
+// Whether the order can only close a position, even if the account's other orders on its side fill first.
+bool is_closing(const Entry& entry, int64_t replaced_size) {
+  const Taker& taker = entry.taker;
+  const int64_t lots =
+      taker.reduce_only ? 1 : entry.position.open_size[taker.side] - replaced_size + taker.remaining_size;
+  return lots <= entry.position.get_closable_lots(taker.side);
+}
+
+// `replaced_size` is the open size that a modify gives back. Requires the order's notional to be within `max_notional`.
+TradingResult check_margin(const State& state, const Entry& entry, int64_t replaced_size) {
+  const auto& [market, account, position, taker, time_in_force, is_crossing] = entry;
+  // An order that can only close needs no margin at entry: each of its fills is checked.
+  if (is_closing(entry, replaced_size)) return {};
+  if (taker.reduce_only) return refuse(TradingRefusal::reduce_only_would_increase);
+
+  const int64_t open_size = position.open_size[taker.side] - replaced_size + taker.remaining_size;
+  const int64_t notional = taker.limit_price * market.parameters.tick_lot_value * taker.remaining_size;
+  if (notional < market.parameters.min_notional.value) return refuse(TradingRefusal::below_min_notional);
+  const int64_t old_exposure = position.get_exposure();
+  const int64_t signed_size = get_sign(taker.side) * position.size;
+  const int64_t other_open_size =
+      position.open_size[Side::buy] + position.open_size[Side::sell] - position.open_size[taker.side];
+  const int64_t exposure = std::max(signed_size + open_size, other_open_size - signed_size);
+  if (exposure > max_size || multiply(exposure, market.lot_value) > max_notional)
+    return refuse(TradingRefusal::overflow);
+
+  const int64_t loss_per_lot =
+      get_sign(taker.side) * (taker.limit_price * market.parameters.tick_lot_value - market.lot_value);
+  const Wide loss = multiply(std::max<int64_t>(loss_per_lot, 0), taker.remaining_size);
+  const Margins& cross = get_cross_margins(state, account);
+  const Wide required = cross.initial +
+                        market.compute_initial_margin_change(old_exposure, exposure, position.leverage) + loss +
+                        compute_fee(notional, market.parameters.taker_fee_ppm);
+  if (cross.equity - cross.reserve - cross.held >= required) return {};
+  return refuse(cross.equity - cross.reserve >= required ? TradingRefusal::stale_oracle
+                                                         : TradingRefusal::insufficient_margin);
+}
+
+TradingResult check_entry(State& state, const Entry& entry, int64_t replaced_size) {
+  const Market& market = entry.market;
+  const Taker& taker = entry.taker;
+  TUVALO_TRY(check_market_open(state, market, is_closing(entry, replaced_size)));
+  if (get_sign(taker.side) * (taker.limit_price - market.band_limit[taker.side]) > 0) {
+    return refuse(TradingRefusal::outside_price_band);
+  }
+  if (market.get_notional(taker.limit_price, taker.remaining_size) > max_notional)
+    return refuse(TradingRefusal::overflow);
+  TUVALO_TRY(check_margin(state, entry, replaced_size));
+  if (entry.time_in_force == TimeInForce::post_only && entry.is_crossing) {
+    return refuse(TradingRefusal::post_only_would_cross);
+  }
+  return entry.time_in_force == TimeInForce::fok ? check_fill_or_kill(state, market, taker) : TradingResult();
+}
+
+// Trigger orders need no such check, because they wait until matching resumes.
+TradingResult check_matching(const State& state, const Entry& entry) {
+  const bool must_wait = entry.is_crossing && entry.time_in_force != TimeInForce::post_only &&
+                         entry.market.is_matching_suspended(state.time_ms);
+  return must_wait ? refuse(TradingRefusal::liquidation_pending) : TradingResult();
+}
+
+TradingResult check_new_entry(State& state, const Entry& entry) {
+  if (can_rest(entry.time_in_force)) {
+    const uint32_t order_count = entry.account.resting_order_count;
+    if (order_count >= max_resting_orders_per_account) return refuse(TradingRefusal::too_many_orders);
+    TUVALO_TRY(
+        check_table_entry(state, entry.account, order_count, state.books.get_order_count(), shared_resting_orders));
+  }
+  return check_entry(state, entry, 0);
+}
+
+// `filled_size` is what the order traded before a modify.
+void execute_entry(State& state, Entry& entry, int64_t filled_size) {
+  Taker& taker = entry.taker;
+  const int64_t size = taker.remaining_size;
+  const auto cancel_remainder = [&](CancelReason reason) {
+    state.emit(taker.account, protocol::OrderCancelledEvent{*taker.client_order_id, entry.market.id, reason,
+                                                            Size(taker.remaining_size)});
+  };
+  if (entry.is_crossing) {
+    // A copy, so that the entry of an order that only rests never needs an address.
+    Taker matched = taker;
+    const std::optional<CancelReason> reason = match(state, entry.market, matched);
+    charge_steps(state, entry.account, taker.steps_left - matched.steps_left, StepKind::match);
+    taker.remaining_size = matched.remaining_size;
+    if (reason) return cancel_remainder(*reason);
+    if (taker.remaining_size == 0) return;
+  }
+  if (!can_rest(entry.time_in_force)) return cancel_remainder(CancelReason::immediate_or_cancel);
+  add_resting_order(state, entry.account, entry.position,
+                    {*taker.client_order_id, taker.limit_price, taker.remaining_size,
+                     clamp_to(Wide{filled_size} + size - taker.remaining_size, 0, INT64_MAX), taker.account,
+                     entry.market.id, taker.side, entry.time_in_force == TimeInForce::post_only, taker.reduce_only});
+}
+
+// If so, the sender cannot have seen a mark at which the order would wait, and its trigger price is a mistake.
+bool was_due_at_every_recent_mark(const Market& market, const PlaceOrder& order) {
+  return is_trigger_due(order, market.get_mark()) &&
+         std::ranges::all_of(market.recent_marks, [&](const MarkRange& range) {
+           return is_trigger_due(order, get_trigger_direction(order) == Side::buy ? range.low : range.high);
+         });
+}
+
+[[gnu::noinline]] TradingResult place_trigger_order(State& state, AccountIndex account, const PlaceOrder& order) {
+  const Market& market = state.markets[order.market];
+  Account& owner = state.accounts[account];
+  if (owner.trigger_count >= max_triggers_per_account || owner.cancelled_trigger_count > max_triggers_per_account) {
+    return refuse(TradingRefusal::too_many_orders);
+  }
+  TUVALO_TRY(check_table_entry(state, owner, owner.trigger_count, state.triggers.size(), shared_triggers));
+  const Position& position = owner.positions.find_or_add(order.market);
+  TUVALO_TRY(check_market_open(state, market, order.reduce_only && position.get_closable_lots(order.side) > 0));
+  if (was_due_at_every_recent_mark(market, order)) return refuse(TradingRefusal::would_trigger_immediately);
+  if ((!order.reduce_only || position.size == 0) && get_cross_margins(state, owner).equity <= 0) {
+    return refuse(TradingRefusal::insufficient_margin);
+  }
+  add_trigger_order(state, account, {order, state.trigger_sequence++});
+  state.emit(account, protocol::OrderAcceptedEvent{order});
+  return {};
+}
+
+TradingResult place_plain_order(State& state, AccountIndex account, const PlaceOrder& order) {
+  Entry entry(state, account, order);
+  if (state.is_before_version_3() && can_rest(entry.time_in_force) && has_fired_switch(state, account, order.market)) {
+    return refuse(TradingRefusal::dead_man_switch_fired);
+  }
+  TUVALO_TRY(check_matching(state, entry));
+  TUVALO_TRY(check_new_entry(state, entry));
+  state.emit(account, protocol::OrderAcceptedEvent{order});
+  execute_entry(state, entry, 0);
+  return {};
+}
+
+// Returns `no_index` unless the order rests in `market`.
+OrderIndex find_open_order(const State& state, const OrderKey& key, MarketId market) {
+  const OrderIndex index = state.books.find_order(key);
+  if (index == no_index || state.books[index].market != market || is_cancelled(state, state.books[index]))
+    return no_index;
+  return index;
+}
+
+// Also finds a cancelled order that awaits removal.
+const TriggerOrder* find_trigger_order(const State& state, const OrderKey& key) {
+  const Account& account = state.accounts[key.account];
+  if (account.trigger_count + account.cancelled_trigger_count == 0) return nullptr;
+  const auto entry = state.triggers.find(key);
+  return entry == state.triggers.end() ? nullptr : &entry->second;
+}
+
+[[gnu::noinline]] void block_id(State& state, const OrderKey& key) {
+  Account& account = state.accounts[key.account];
+  if (const auto entry = state.blocked_ids.find(key); entry != state.blocked_ids.end()) {
+    if (state.is_before_version_3() || std::exchange(entry->second, state.height) == state.height) return;
+  } else {
+    if (account.blocked_id_count >= max_blocked_ids_per_account) return;
+    state.blocked_ids.emplace(key, state.height);
+    ++account.blocked_id_count;
+  }
+  state.blocked_id_queue.push_back({key, state.height});
+}
+
+IdStatus get_id_status(const State& state, const Account& account, ClientOrderId id, bool keeps_hashed_ids) {
+  const IdStatus status = account.used_ids.get_status(id);
+  if (!protocol::is_hashed_id(id) || state.is_before_version_3()) return status;
+  if (id == forgotten_ids_marker) return IdStatus::uncertain;
+  const bool may_be_forgotten =
+      status == IdStatus::unused && !keeps_hashed_ids && account.used_ids.contains(forgotten_ids_marker);
+  return may_be_forgotten ? IdStatus::uncertain : status;
+}
+
+TradingResult check_price(const Market& market, Price price) {
+  if (price.value <= 0) return refuse(TradingRefusal::invalid_price);
+  return price.value <= market.max_price ? TradingResult() : refuse(TradingRefusal::overflow);
+}
+
+}  // namespace
+
+TradingResult check_order_fields(const State& state, const PlaceOrder& order) {
+  const Market& market = state.markets[order.market];
+  if (order.size.value <= 0 && (!closes_whole_position(order) || state.is_version_1())) {
+    return refuse(TradingRefusal::invalid_size);
+  }
+  if (order.size.value > max_size) return refuse(TradingRefusal::overflow);
+  if (order.type == OrderType::limit) {
+    TUVALO_TRY(check_price(market, order.price));
+  } else if (order.price.value != 0 || order.time_in_force == TimeInForce::post_only) {
+    return refuse(TradingRefusal::invalid_order_type);
+  }
+  if (order.trigger != TriggerType::none) return check_price(market, order.trigger_price);
+  return order.trigger_price.value == 0 ? TradingResult() : refuse(TradingRefusal::invalid_order_type);
+}
+
+// Flattening keeps the entry and each check's result in registers (journal/decisions/exchange-speed.md).
+[[gnu::flatten]] TradingResult apply_action(State& state, AccountIndex account, const PlaceOrder& action,
+                                            bool keeps_hashed_ids) {
+  TUVALO_TRY(check_order_fields(state, action));
+  Account& owner = state.accounts[account];
+  const OrderKey key{account, action.client_order_id};
+  const IdStatus status = get_id_status(state, owner, action.client_order_id, keeps_hashed_ids);
+  // An order can stay open after its id was forgotten.
+  if (status == IdStatus::used || state.books.find_order(key) != no_index ||
+      find_trigger_order(state, key) != nullptr) {
+    return refuse(TradingRefusal::duplicate_client_order_id);
+  }
+  if (status == IdStatus::uncertain) return refuse(TradingRefusal::client_order_id_too_old);
+  if (owner.blocked_id_count > 0 && state.blocked_ids.contains(key)) {
+    return refuse(TradingRefusal::cancelled_before_arrival);
+  }
+  TUVALO_TRY(check_switches(state, account, action.market));
+  TUVALO_TRY(action.trigger == TriggerType::none ? place_plain_order(state, account, action)
+                                                 : place_trigger_order(state, account, action));
+  add_used_id(state, owner, action.client_order_id);
+  // Each order adds its own removal to the budget, so removal keeps up with any rate of placement.
+  ++state.budget.bulk_cancels;
+  return {};
+}
+
+[[gnu::flatten]] TradingResult apply_action(State& state, AccountIndex account, const protocol::ModifyOrder& action) {
+  const OrderIndex index = find_open_order(state, {account, action.client_order_id}, action.market);
+  if (index == no_index) return refuse(TradingRefusal::unknown_order);
+  const Order old_order = state.books[index];
+  PlaceOrder order = describe_order(old_order);
+  order.price = action.price;
+  order.size = action.size;
+  TUVALO_TRY(check_order_fields(state, order));
+
+  const protocol::OrderModifiedEvent event{action.client_order_id, action.market, action.price, action.size};
+  if (action.price.value == old_order.price && action.size.value < old_order.size) {
+    shrink_resting_order(state, index, old_order.size - action.size.value);
+    state.emit(account, event);
+    return {};
+  }
+  TUVALO_TRY(check_switches(state, account, action.market));
+  Entry entry(state, account, order);
+  TUVALO_TRY(check_matching(state, entry));
+  TUVALO_TRY(check_entry(state, entry, old_order.size));
+  remove_resting_order(state, index);
+  state.emit(account, event);
+  execute_entry(state, entry, old_order.filled_size);
+  return {};
+}
+
+TradingResult apply_action(State& state, AccountIndex account, const protocol::AmendOrder& action) {
+  const OrderIndex index = find_open_order(state, {account, action.client_order_id}, action.market);
+  if (index == no_index) return refuse(TradingRefusal::unknown_order);
+  const Order& order = state.books[index];
+  if (action.total_size && action.total_size->value <= 0) return refuse(TradingRefusal::invalid_size);
+  const Price price = action.price.value_or(Price(order.price));
+  const Size size(action.total_size ? action.total_size->value - order.filled_size : order.size);
+  if (size.value <= 0) {
+    cancel_resting_order(state, index, CancelReason::total_size_filled);
+  } else if (price.value == order.price && size.value == order.size) {
+    state.emit(account, protocol::OrderModifiedEvent{action.client_order_id, action.market, price, size});
+  } else {
+    return apply_action(state, account, protocol::ModifyOrder{action.client_order_id, action.market, price, size});
+  }
+  return {};
+}
+
+[[gnu::flatten]] TradingResult apply_action(State& state, AccountIndex account, const protocol::CancelOrder& action) {
+  const OrderKey key{account, action.client_order_id};
+  if (const OrderIndex index = state.books.find_order(key); index != no_index) {
+    const Order& order = state.books[index];
+    if (order.market != action.market || is_cancelled(state, order)) return refuse(TradingRefusal::unknown_order);
+    cancel_resting_order(state, index, CancelReason::requested);
+    return {};
+  }
+  if (const TriggerOrder* trigger = find_trigger_order(state, key)) {
+    if (trigger->order.market != action.market || trigger->cancel_reason) return refuse(TradingRefusal::unknown_order);
+    cancel_trigger_order(state, key, CancelReason::requested);
+    return {};
+  }
+  // The order may still be on its way through another validator.
+  if (!state.accounts[account].used_ids.contains(action.client_order_id)) block_id(state, key);
+  return refuse(TradingRefusal::unknown_order);
+}
+
+TradingResult apply_action(State& state, AccountIndex account, const protocol::CancelAll& action) {
+  Account& owner = state.accounts[account];
+  const uint32_t order_count = owner.resting_order_count + owner.trigger_count;
+  cancel_orders(state, account, {action.market, action.scope}, CancelReason::cancel_all);
+  // Every trigger order was visited, whether or not it was cancelled.
+  state.get_block_work(owner).total += order_count - owner.resting_order_count;
+  return {};
+}
+
+void expire_blocked_ids(State& state) {
+  auto& queue = state.blocked_id_queue;
+  for (; !queue.empty() && state.height - queue.front().height > blocked_id_blocks; queue.pop_front()) {
+    const auto entry = state.blocked_ids.find(queue.front().key);
+    if (entry->second != queue.front().height) continue;
+    state.blocked_ids.erase(entry);
+    --state.accounts[queue.front().key.account].blocked_id_count;
+  }
+}
+
+void fire_trigger(State& state, OrderKey key) {
+  if (state.accounts[key.account].cancelled_trigger_count > 0) {
+    if (const auto reason = state.triggers.at(key).cancel_reason) return cancel_trigger_order(state, key, *reason);
+  }
+  if (!state.is_before_version_3() && has_expired_switch(state, key.account, state.triggers.at(key).order.market))
+    return cancel_trigger_order(state, key, CancelReason::dead_man_switch);
+  PlaceOrder order = remove_trigger_order(state, key).order;
+  if (closes_whole_position(order)) {
+    order.size = Size(state.accounts[key.account].positions.find_or_add(order.market).get_closable_lots(order.side));
+  }
+  state.emit(key.account, protocol::OrderTriggeredEvent{order.client_order_id, order.market});
+  Entry entry(state, key.account, order);
+  if (const TradingResult result = check_new_entry(state, entry)) {
+    execute_entry(state, entry, 0);
+  } else {
+    state.emit(key.account, protocol::OrderCancelledEvent{order.client_order_id, order.market,
+                                                          CancelReason::trigger_refused, order.size, result.error()});
+  }
+}
+
+PlaceOrder describe_order(const Order& order) {
+  return {order.client_order_id, order.market,     order.side,
+          Price(order.price),    Size(order.size), order.post_only ? TimeInForce::post_only : TimeInForce::gtc,
+          order.reduce_only};
+}
+
+}  // namespace tuvalo::frozen::exchange

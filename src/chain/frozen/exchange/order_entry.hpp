@@ -1,0 +1,27 @@
+// Placing, modifying, cancelling and triggering orders. Every check precedes the first change, so a refusal changes
+// nothing, with one exception: a cancel of an id that was never used blocks that id.
+#pragma once
+
+#include "frozen/exchange/state.hpp"
+
+namespace tuvalo::frozen::exchange {
+
+// The checks that need no account and no mark. Requires an existing market.
+[[nodiscard]] TradingResult check_order_fields(const State& state, const protocol::PlaceOrder& order);
+
+// These require an existing account and market.
+[[nodiscard]] TradingResult apply_action(State& state, AccountIndex account, const protocol::PlaceOrder& action,
+                                         bool keeps_hashed_ids = false);
+[[nodiscard]] TradingResult apply_action(State& state, AccountIndex account, const protocol::ModifyOrder& action);
+[[nodiscard]] TradingResult apply_action(State& state, AccountIndex account, const protocol::AmendOrder& action);
+[[nodiscard]] TradingResult apply_action(State& state, AccountIndex account, const protocol::CancelOrder& action);
+[[nodiscard]] TradingResult apply_action(State& state, AccountIndex account, const protocol::CancelAll& action);
+
+void expire_blocked_ids(State& state);
+// Removes a trigger order and enters it as a plain order. One that was cancelled only gets its event.
+void fire_trigger(State& state, OrderKey key);
+
+// The order as its owner would place it now.
+protocol::PlaceOrder describe_order(const Order& order);
+
+}  // namespace tuvalo::frozen::exchange

@@ -1,0 +1,65 @@
+// Storage addressed by 32-bit index. It grows in chunks, so growth never copies an element and never stalls a block.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+namespace tuvalo::frozen::exchange {
+
+inline constexpr uint32_t no_index = UINT32_MAX;
+
+inline void prefetch_line(const void* address) {
+  __builtin_prefetch(address);
+  // GCC takes a function that only prefetches for one without effect, and deletes the calls to it.
+  asm volatile("");
+}
+
+template <class T>
+void prefetch_objects(std::span<const T> objects) {
+  constexpr size_t cache_line_bytes = 64;
+  const auto bytes = std::as_bytes(objects);
+  for (size_t offset = 0; offset < bytes.size(); offset += cache_line_bytes) prefetch_line(&bytes[offset]);
+  if (!bytes.empty()) prefetch_line(&bytes.back());
+}
+
+template <class T>
+class Pool {
+ public:
+  T& operator[](uint32_t index) { return chunks_[index / chunk_size][index % chunk_size]; }
+  const T& operator[](uint32_t index) const { return chunks_[index / chunk_size][index % chunk_size]; }
+
+  uint32_t get_count() const { return end_ - static_cast<uint32_t>(free_indexes_.size()); }
+
+  // Every index below it was allocated, and may have been released.
+  uint32_t get_end_index() const { return end_; }
+
+  // Reuses the most recently released index, whose memory is the most likely to be cached, and leaves its value as it
+  // was. Without releases the indexes count up from 0 and the values are default-constructed.
+  uint32_t allocate() {
+    if (free_indexes_.empty()) [[unlikely]] {
+      if (end_ % chunk_size == 0) chunks_.emplace_back(chunk_size);
+      return end_++;
+    }
+    const uint32_t index = free_indexes_.back();
+    free_indexes_.pop_back();
+    return index;
+  }
+
+  uint32_t add(const T& value) {
+    const uint32_t index = allocate();
+    (*this)[index] = value;
+    return index;
+  }
+
+  void release(uint32_t index) { free_indexes_.push_back(index); }
+
+ private:
+  static constexpr uint32_t chunk_size = 256;
+
+  std::vector<std::vector<T>> chunks_;
+  std::vector<uint32_t> free_indexes_;
+  uint32_t end_ = 0;
+};
+
+}  // namespace tuvalo::frozen::exchange

@@ -1,0 +1,131 @@
+#include "frozen/exchange/settlement.hpp"
+
+#include "frozen/exchange/bulk_cancel.hpp"
+
+namespace tuvalo::frozen::exchange {
+namespace {
+
+// A negative `amount` is a payment by the fund, within get_available_insurance().
+void transfer_to_insurance(State& state, Market& market, int64_t amount) {
+  state.treasury.credit(state.treasury.insurance_fund, std::max<int64_t>(amount, 0));
+  state.treasury.insurance_fund += std::min<int64_t>(amount, 0);
+  market.insurance_drawn = std::max<int64_t>(market.insurance_drawn - amount, 0);
+}
+
+void settle_funding(State& state, const Market& market, const TradeParty& party) {
+  if (party.outcome.exact_funding == 0) return;
+  const Wide payment = divide_up(party.outcome.exact_funding, ppb_scale);
+  Treasury& treasury = state.treasury;
+  treasury.funding_remainder += static_cast<int64_t>(payment * ppb_scale - party.outcome.exact_funding);
+  treasury.credit(treasury.insurance_fund, treasury.funding_remainder / ppb_scale);
+  treasury.funding_remainder %= ppb_scale;
+  state.emit_amount(party.account, protocol::FundingEvent{market.id}, -payment);
+}
+
+// Returns true if the position closed or reversed.
+bool store_position(Market& market, AccountIndex account, Account& owner, const Position& after) {
+  Position& position = *owner.positions.find(market.id);
+  const bool has_ended = position.size != 0 && multiply(position.size, after.size) <= 0;
+  if (has_ended) {
+    market.holders[position.get_side()].erase(account);
+    --owner.open_position_count;
+    if (position.review_level != no_level) {
+      market.review_index[position.get_side()].erase({std::exchange(position.review_level, no_level), account});
+    }
+    position.is_liquidating = false;
+  }
+  if (after.size != 0 && (has_ended || position.size == 0)) {
+    market.holders[after.get_side()].insert(account);
+    ++owner.open_position_count;
+  }
+  market.open_interest += after.get_closable_lots(Side::sell) - position.get_closable_lots(Side::sell);
+  position.size = after.size;
+  position.cost = after.cost;
+  position.funding_index = after.funding_index;
+  if (position.is_isolated()) owner.set_isolated_margin(position, after.isolated_margin);
+  position.open_size = after.open_size;
+  return has_ended;
+}
+
+void record_loss_in_pause(State& state, AccountIndex account, int64_t loss) {
+  for (const Position& position : state.accounts[account].positions) {
+    Market& market = state.markets[position.market];
+    if (position.size != 0 && !position.is_isolated() && market.is_paused()) market.losses_in_pause[account] += loss;
+  }
+}
+
+// Returns true if the position closed or reversed.
+bool settle_fill(State& state, Market& market, const TradeParty& party) {
+  const FillTerms& terms = party.outcome.terms;
+  const Ledger& after = party.outcome.ledger;
+  Account& account = state.accounts[party.account];
+  account.cash = after.cash;
+  account.cross = after.cross;
+  if (after.cross.held > 0 && party.outcome.realized_pnl < 0 && !after.position.is_isolated())
+    record_loss_in_pause(state, party.account, -party.outcome.realized_pnl);
+  if (party.type == protocol::FillType::liquidation) {
+    transfer_to_insurance(state, market, terms.fee);
+  } else {
+    state.treasury.credit(state.treasury.fees, terms.fee);
+  }
+  state.emit(party.account,
+             protocol::FillEvent{party.client_order_id, market.id, terms.side, party.type, Price(terms.price),
+                                 Size(terms.size), Size(party.remaining_size), Money(party.outcome.realized_pnl),
+                                 Money(terms.fee), Money(party.outcome.realized_pnl - terms.fee),
+                                 Size(after.position.size), Money(std::abs(after.position.cost))});
+  state.queue_review(party.account);
+  return store_position(market, party.account, account, after.position);
+}
+
+void write_off_deficit(State& state, Market& market, AccountIndex index) {
+  Account& account = state.accounts[index];
+  Position& position = *account.positions.find(market.id);
+  const bool is_group_flat = position.is_isolated() ? position.size == 0 : account.cross.maintenance == 0;
+  const Wide deficit = -(position.is_isolated() ? position.isolated_margin : account.cash);
+  if (is_group_flat && deficit > 0) write_off_amount(state, market, index, deficit);
+}
+
+void finish_position(State& state, Market& market, AccountIndex account) {
+  cancel_orders(state, account, {.market = market.id, .only_reduce_only = true}, CancelReason::reduce_only);
+  write_off_deficit(state, market, account);
+}
+
+}  // namespace
+
+void settle_trade(State& state, Market& market, const TradeParty& maker, const TradeParty& taker) {
+  settle_funding(state, market, maker);
+  settle_funding(state, market, taker);
+  const bool has_maker_ended = settle_fill(state, market, maker);
+  const bool has_taker_ended = settle_fill(state, market, taker);
+  if (has_maker_ended) finish_position(state, market, maker.account);
+  if (has_taker_ended) finish_position(state, market, taker.account);
+}
+
+void write_off_amount(State& state, Market& market, AccountIndex index, Wide deficit) {
+  Account& account = state.accounts[index];
+  Position& position = *account.positions.find(market.id);
+  const auto covered = static_cast<int64_t>(std::min<Wide>(deficit, get_available_insurance(state, market)));
+  transfer_to_insurance(state, market, -covered);
+  state.treasury.bad_debt += deficit - covered;
+  if (position.is_isolated()) {
+    account.set_isolated_margin(position, 0);
+  } else {
+    add_cash(account, deficit);
+  }
+  state.emit_amount(index, protocol::WriteOffEvent{}, deficit);
+}
+
+int64_t get_available_insurance(const State& state, const Market& market) {
+  return std::min(clamp_to(state.treasury.insurance_fund, 0, INT64_MAX),
+                  market.parameters.insurance_budget.value - market.insurance_drawn);
+}
+
+void repair_insurance(State& state) {
+  Treasury& treasury = state.treasury;
+  if (treasury.insurance_fund < 0) treasury.bad_debt -= std::exchange(treasury.insurance_fund, 0);
+  for (Market& market : state.markets) {
+    market.insurance_drawn = std::min(market.insurance_drawn, market.parameters.insurance_budget.value);
+  }
+}
+
+}  // namespace tuvalo::frozen::exchange

@@ -1,0 +1,431 @@
+#include "frozen/exchange/snapshot.hpp"
+
+#include <boost/unordered/unordered_flat_set.hpp>
+
+#include "frozen/exchange/bulk_cancel.hpp"
+#include "frozen/exchange/funding.hpp"
+#include "frozen/exchange/open_orders.hpp"
+#include "frozen/exchange/order_entry.hpp"
+#include "frozen/exchange/views.hpp"
+
+namespace tuvalo::frozen::exchange {
+namespace {
+
+// No reachable amount comes near these, and no computation on amounts within them overflows.
+constexpr Wide max_stored_money = Wide{1} << 90;
+constexpr Wide max_funding_index = Wide{1} << 100;
+constexpr Wide max_exact_funding = Wide{1} << 120;
+
+bool is_within(Wide value, Wide low, Wide high) { return value >= low && value <= high; }
+bool is_within(Wide value, Wide magnitude) { return is_within(value, -magnitude, magnitude); }
+
+bool is_ranked_before(const ScoredAccount& left, const ScoredAccount& right) { return right < left; }
+
+void encode_market(Encoder& encoder, const State& state, const Market& market) {
+  encoder.write(market);
+  for (DeleverageRanking ranking : market.rankings.values) {
+    // The layout of a heap depends on its history. A descending array is canonical, and is a heap too.
+    std::ranges::sort(ranking.heap, is_ranked_before);
+    if (state.is_version_1()) {
+      std::vector<AccountIndex> accounts(ranking.heap.size());
+      std::ranges::transform(ranking.heap, accounts.rbegin(), &ScoredAccount::account);
+      encoder.write(accounts, ranking.time_ms);
+    } else {
+      encoder.write(ranking);
+    }
+  }
+  if (!state.is_version_1()) encoder.write(market.status.state, market.recent_marks);
+  if (!state.is_before_version_3())
+    encoder.write(market.daily_marks, market.has_kept_mark, market.correction_period_count, market.announced_price,
+                  market.losses_in_pause);
+}
+
+// Calls `visit(account, position, list)` for each list of open orders whose order must be encoded.
+void visit_order_lists(auto& state, auto&& visit) {
+  for (AccountIndex account = 0; account < state.accounts.get_count(); ++account) {
+    if (state.accounts[account].resting_order_count < 2) continue;
+    for (auto& position : state.accounts[account].positions) {
+      for (auto* list : {&position.plain_orders, &position.reduce_only_orders}) {
+        if (list->count >= 2) visit(account, position, *list);
+      }
+    }
+  }
+}
+
+// Writes the ids of each list, newest first.
+void encode_list_orders(Encoder& encoder, const State& state) {
+  constexpr size_t lists_per_batch = 32;
+  std::vector<OrderIndex> cursors;
+  std::vector<size_t> offsets;
+  std::vector<ClientOrderId> ids;
+  const auto write_batch = [&] {
+    state.books.visit_chains(cursors, &Order::next_in_position, SIZE_MAX,
+                             [&](size_t chain, const Order& order) { ids[offsets[chain]++] = order.client_order_id; });
+    for (const ClientOrderId id : ids) encoder.write(id);
+    cursors.clear();
+    offsets.clear();
+    ids.clear();
+  };
+  visit_order_lists(state, [&](AccountIndex /*account*/, const Position& /*position*/, const OrderList& list) {
+    cursors.push_back(list.first);
+    offsets.push_back(ids.size());
+    ids.resize(ids.size() + list.count);
+    if (cursors.size() == lists_per_batch) write_batch();
+  });
+  write_batch();
+}
+
+void encode_book_side(Encoder& encoder, const State& state, MarketId market, Side side, const auto& flush_if_large) {
+  constexpr size_t levels_per_batch = 32;
+  constexpr size_t max_prefetched_level_length = 128;
+  const OrderBooks& books = state.books;
+  std::vector<OrderIndex> first_indexes;
+  const auto write_batch = [&] {
+    std::vector<OrderIndex> cursors = first_indexes;
+    books.visit_chains(cursors, &Order::next_in_level, max_prefetched_level_length,
+                       [&](size_t /*chain*/, const Order& order) {
+                         if (!state.cancelled_orders.empty()) prefetch_line(&state.accounts[order.account].positions);
+                       });
+    for (const OrderIndex first_index : first_indexes) {
+      for (OrderIndex index = first_index; index != no_index; index = books[index].next_in_level) {
+        if (!is_cancelled(state, books[index])) encoder.write(true, books[index]);
+        flush_if_large();
+      }
+    }
+    first_indexes.clear();
+  };
+  books.visit_levels(market, side, [&](int64_t /*price*/, const OrderBooks::Level& level) {
+    prefetch_line(&books[first_indexes.emplace_back(level.first)]);
+    if (first_indexes.size() == levels_per_batch) write_batch();
+    return true;
+  });
+  write_batch();
+  encoder.write(false);
+}
+
+// The part of the state that version 1 does not have.
+void encode_deferred_work(Encoder& encoder, const State& state, const auto& flush_if_large) {
+  encoder.write(state.fired_switch_heights, state.next_removal_account, state.interrupted_liquidation,
+                state.ranking_equities);
+  encode_list_orders(encoder, state);
+  for (const auto& [account, lists] : state.cancelled_orders) {
+    flush_if_large();
+    for (const CancelledList& list : lists) prefetch_line(&state.books[list.orders.first]);
+    for (const CancelledList& list : lists) {
+      encoder.write(true, account, state.books[list.orders.first].market, list.reason, list.orders.count);
+      state.books.visit_list(list.orders, [&](OrderIndex /*index*/, const Order& order) {
+        encoder.write(order.client_order_id, order.size);
+      });
+    }
+  }
+  encoder.write(false);
+  for (const auto& [key, trigger] : state.triggers) encoder.write(trigger.cancel_reason);
+}
+
+void encode_account(Encoder& encoder, const State& state, const Account& account) {
+  encoder.write(account.cash, account.liquidation_priority, account.is_liquidating);
+  account.used_ids.encode_to(encoder, state.version);
+  encoder.write(static_cast<uint16_t>(
+      std::count_if(account.positions.begin(), account.positions.end(), std::mem_fn(&Position::has_encoded_state))));
+  for (const Position& position : account.positions) {
+    if (position.has_encoded_state()) encoder.write(position);
+  }
+}
+
+// Each function stops at the decoder's first failure, because later parts index into earlier ones.
+class StateDecoder {
+ public:
+  StateDecoder(Decoder& decoder, State& state) : decoder_(decoder), state_(state) {}
+
+  void decode() {
+    const auto version = decoder_.read<uint16_t>();
+    check(is_within(version, protocol::first_protocol_version, protocol::last_frozen_version),
+          "the exchange state has an unknown format version");
+    state_.version = static_cast<protocol::ProtocolVersion>(version);
+    decoder_.read(state_.height, state_.time_ms, state_.funding_sample_time_ms, state_.trigger_sequence,
+                  state_.discovery_wait_blocks, state_.treasury);
+    check(state_.funding_sample_time_ms <= state_.time_ms && is_treasury_valid(),
+          "the treasury or a time is out of range");
+    repeat([&] { decode_market(); });
+    repeat([&] { decode_account(); });
+    for (const Market& market : state_.markets) {
+      for (const Side side : both_sides) decode_book_side(market, side);
+    }
+    decode_triggers();
+    decode_dead_man_switches();
+    repeat([&] { decode_blocked_id(); });
+    repeat([&] { decode_queued_review(); });
+    if (decoder_.is_valid() && !state_.is_version_1()) decode_deferred_work();
+    if (decoder_.is_valid()) check_totals();
+  }
+
+ private:
+  bool check(bool condition, const char* cause) {
+    if (!condition) decoder_.fail(cause);
+    return decoder_.is_valid();
+  }
+
+  void repeat(auto&& decode_element) {
+    for (auto count = decoder_.read<uint32_t>(); count > 0 && decoder_.is_valid(); --count) decode_element();
+  }
+
+  bool has_account(AccountIndex account) const { return account < state_.accounts.get_count(); }
+  bool has_market(MarketId market) const { return market < state_.markets.size(); }
+
+  // Of the insurance fund and of a market's budget. See repair_insurance().
+  int64_t get_max_overdraft() const { return state_.is_before_version_3() ? max_money : 0; }
+
+  bool is_treasury_valid() const {
+    const Treasury& treasury = state_.treasury;
+    return is_within(treasury.net_deposits, max_stored_money) &&
+           is_within(treasury.insurance_fund, -get_max_overdraft(), max_stored_money) &&
+           is_within(treasury.fees, 0, max_stored_money) && is_within(treasury.bad_debt, 0, max_stored_money) &&
+           is_within(treasury.funding_remainder, 0, ppb_scale - 1);
+  }
+
+  void decode_ranking(DeleverageRanking& ranking) {
+    if (state_.is_version_1()) {
+      // Only the order was stored, the first to close last.
+      for (const AccountIndex account : decoder_.read<std::vector<AccountIndex>>()) {
+        ranking.heap.push_back({std::ssize(ranking.heap), account});
+      }
+      std::ranges::reverse(ranking.heap);
+      decoder_.read(ranking.time_ms);
+    } else {
+      decoder_.read(ranking);
+    }
+    check(std::ranges::is_sorted(ranking.heap, is_ranked_before), "a deleveraging ranking is not sorted");
+  }
+
+  void decode_market() {
+    auto market = decoder_.read<Market>();
+    for (DeleverageRanking& ranking : market.rankings.values) decode_ranking(ranking);
+    if (!state_.is_version_1()) decoder_.read(market.status.state, market.recent_marks);
+    if (!state_.is_before_version_3())
+      decoder_.read(market.daily_marks, market.has_kept_mark, market.correction_period_count, market.announced_price,
+                    market.losses_in_pause);
+    for (const auto& ranges : {market.recent_marks, market.daily_marks}) {
+      for (const MarkRange& range : ranges) check(range.low > 0 && range.high >= 0, "a recent mark is negative");
+    }
+    const bool is_valid =
+        state_.markets.size() < max_market_count && validate_market_parameters(market.parameters) &&
+        is_within(market.announced_price, 0, max_lot_value / market.parameters.tick_lot_value) &&
+        is_within(market.get_mark(), 0, max_lot_value / market.parameters.tick_lot_value) &&
+        market.status.oracle_time_ms <= state_.time_ms && is_within(market.funding_index, max_funding_index) &&
+        is_within(market.funding_drift, 0, max_money) && is_within(market.premium_sum_ppb, max_stored_money) &&
+        is_within(market.premium_sample_count, 0, funding_samples_per_interval) &&
+        is_within(market.insurance_drawn, 0, market.parameters.insurance_budget.value + get_max_overdraft());
+    if (check(is_valid, "a market is invalid")) state_.add_market(std::move(market));
+    net_sizes_.push_back(0);
+  }
+
+  void decode_account() {
+    const AccountIndex index = state_.accounts.add({});
+    Account& account = state_.accounts[index];
+    decoder_.read(account.cash, account.liquidation_priority, account.is_liquidating);
+    account.used_ids.decode_from(decoder_, state_.version);
+    check(is_within(account.cash, max_stored_money), "an account's cash is out of range");
+    if (account.liquidation_priority != no_level) state_.liquidation_queue.emplace(account.liquidation_priority, index);
+    int previous_market = -1;
+    for (auto count = decoder_.read<uint16_t>(); count > 0; --count) {
+      const auto position = decoder_.read<Position>();
+      if (!check(position.market > previous_market && is_position_valid(position), "a position is invalid")) return;
+      previous_market = position.market;
+      Position& stored = account.positions.find_or_add(position.market);
+      account.set_isolated_margin(stored, position.isolated_margin);
+      stored = position;
+      if (position.size == 0) continue;
+      ++account.open_position_count;
+      Market& market = state_.markets[position.market];
+      net_sizes_[position.market] += position.size;
+      market.open_interest += position.get_closable_lots(Side::sell);
+      market.holders[position.get_side()].insert(index);
+      if (position.review_level != no_level)
+        market.review_index[position.get_side()].emplace(position.review_level, index);
+    }
+  }
+
+  bool is_position_valid(const Position& position) const {
+    if (!has_market(position.market) || !position.has_encoded_state() || !is_within(position.size, max_size))
+      return false;
+    if (position.size == 0) {
+      return position.cost == 0 && position.funding_index == 0 && position.isolated_margin == 0 &&
+             position.review_level == no_level && !position.is_liquidating;
+    }
+    const Market& market = state_.markets[position.market];
+    // A fill of negative size before version 3 can leave `cost` with either sign.
+    return is_within(position.cost, max_notional) &&
+           is_within(multiply(position.get_lots(), market.lot_value), 1, max_open_notional) &&
+           is_within(position.funding_index, max_funding_index) &&
+           is_within(market.funding_index - position.funding_index, max_exact_funding / position.get_lots()) &&
+           is_within(position.isolated_margin, position.is_isolated() ? max_stored_money : 0);
+  }
+
+  bool is_order_valid(const Market& market, const Order& order) const {
+    return has_account(order.account) && check_order_fields(state_, describe_order(order)) && order.filled_size >= 0 &&
+           market.get_notional(order.price, order.size) <= max_notional && market.get_mark() > 0 &&
+           state_.books.get_order_count() < 2 * shared_resting_orders &&
+           state_.books.find_order({order.account, order.client_order_id}) == no_index &&
+           !state_.books.is_crossing(market.id, order.side, order.price);
+  }
+
+  void decode_book_side(const Market& market, Side side) {
+    int64_t previous_rank = INT64_MAX;
+    while (decoder_.read<bool>()) {
+      auto order = decoder_.read<Order>();
+      order.market = market.id;
+      order.side = side;
+      if (!check(is_order_valid(market, order) && get_sign(side) * order.price <= previous_rank, "an order is invalid"))
+        return;
+      previous_rank = get_sign(side) * order.price;
+      Account& account = state_.accounts[order.account];
+      Position& position = account.positions.find_or_add(market.id);
+      const bool fits_position = order.reduce_only ? position.get_closable_lots(side) > 0
+                                                   : position.open_size[side] + order.size <= 2 * max_size;
+      if (check(fits_position, "an order does not fit its position"))
+        add_resting_order(state_, account, position, order);
+    }
+  }
+
+  void decode_triggers() {
+    for (const auto& [key, trigger] : decoder_.read<decltype(State::triggers)>()) {
+      const protocol::PlaceOrder& order = trigger.order;
+      const bool is_valid = has_account(key.account) && has_market(order.market) &&
+                            key.client_order_id == order.client_order_id &&
+                            order.trigger != protocol::TriggerType::none && check_order_fields(state_, order) &&
+                            state_.accounts[key.account].trigger_count < max_triggers_per_account * 3 &&
+                            trigger.sequence < state_.trigger_sequence && state_.books.find_order(key) == no_index &&
+                            trigger_sequences_.insert(trigger.sequence).second;
+      if (!check(is_valid, "a trigger order is invalid")) return;
+      add_trigger_order(state_, key.account, trigger);
+    }
+  }
+
+  void decode_dead_man_switches() {
+    decoder_.read(state_.dead_man_deadlines_ms);
+    for (const auto& [key, deadline_ms] : state_.dead_man_deadlines_ms) {
+      check(has_account(key.first) && (!key.second || has_market(*key.second)), "a dead-man switch is invalid");
+      state_.dead_man_queue.emplace(deadline_ms, key);
+    }
+  }
+
+  void decode_blocked_id() {
+    const auto blocked = decoder_.read<BlockedId>();
+    const uint64_t previous_height = state_.blocked_id_queue.empty() ? 0 : state_.blocked_id_queue.back().height;
+    const auto [entry, is_new] = state_.blocked_ids.try_emplace(blocked.key, blocked.height);
+    const bool is_renewal =
+        std::exchange(entry->second, blocked.height) < blocked.height && !state_.is_before_version_3();
+    const bool is_valid = has_account(blocked.key.account) &&
+                          is_within(blocked.height, previous_height, state_.height) && (is_new || is_renewal);
+    if (!check(is_valid, "a blocked id is invalid")) return;
+    state_.blocked_id_queue.push_back(blocked);
+    if (is_new) ++state_.accounts[blocked.key.account].blocked_id_count;
+  }
+
+  void decode_queued_review() {
+    const auto account = decoder_.read<AccountIndex>();
+    if (check(has_account(account) && !state_.accounts[account].is_in_review_queue, "the review queue is invalid")) {
+      state_.queue_review(account);
+    }
+  }
+
+  void decode_deferred_work() {
+    decoder_.read(state_.fired_switch_heights, state_.next_removal_account, state_.interrupted_liquidation,
+                  state_.ranking_equities);
+    check(!state_.interrupted_liquidation || has_account(*state_.interrupted_liquidation),
+          "the interrupted liquidation names an unknown account");
+    visit_order_lists(state_, [&](AccountIndex account, const Position& position, OrderList& list) {
+      decode_list_order(account, position, list);
+    });
+    while (decoder_.read<bool>()) decode_cancelled_list();
+    for (auto& [key, trigger] : state_.triggers) {
+      if (const auto reason = decoder_.read<std::optional<CancelReason>>()) {
+        mark_trigger_cancelled(state_, key.account, trigger, *reason);
+      }
+    }
+  }
+
+  void decode_list_order(AccountIndex account, const Position& position, OrderList& list) {
+    std::vector<OrderIndex> indexes(list.count);
+    for (OrderIndex& index : indexes) {
+      index = state_.books.find_order({account, decoder_.read<ClientOrderId>()});
+      const bool is_member = index != no_index && state_.books[index].market == position.market &&
+                             &position.get_order_list(state_.books[index].reduce_only) == &list;
+      if (!check(is_member, "an order list names an order that is not in it")) return;
+    }
+    std::for_each(indexes.rbegin(), indexes.rend(), [&](OrderIndex index) { state_.books.move_to_front(index, list); });
+    std::ranges::sort(indexes);
+    check(std::ranges::adjacent_find(indexes) == indexes.end(), "an order list names an order twice");
+  }
+
+  void decode_cancelled_list() {
+    Order order;
+    CancelledList list;
+    std::vector<std::pair<ClientOrderId, int64_t>> orders;
+    decoder_.read(order.account, order.market, list.reason, orders);
+    const auto& earlier = state_.cancelled_orders;
+    const bool is_valid = has_account(order.account) && has_market(order.market) && !orders.empty() &&
+                          (earlier.empty() || earlier.rbegin()->first <= order.account);
+    if (!check(is_valid, "a list of cancelled orders is invalid")) return;
+    for (; !orders.empty(); orders.pop_back()) {
+      std::tie(order.client_order_id, order.size) = orders.back();
+      const OrderKey key{order.account, order.client_order_id};
+      const bool is_new = state_.books.find_order(key) == no_index && !state_.triggers.contains(key);
+      if (!check(is_new && is_within(order.size, 1, max_size), "a cancelled order is invalid")) return;
+      state_.books.insert_detached(order, list.orders);
+    }
+    queue_cancelled_list(state_, order.account, state_.accounts[order.account].positions.find_or_add(order.market),
+                         list);
+  }
+
+  void check_totals() {
+    for (const Market& market : state_.markets) {
+      check(net_sizes_[market.id] == 0, "a market's positions do not sum to zero");
+      for (const Side side : both_sides) {
+        check(std::ranges::all_of(market.rankings[side].heap,
+                                  [&](const ScoredAccount& entry) { return has_account(entry.account); }),
+              "a deleveraging ranking names an unknown account");
+      }
+    }
+    const Totals totals = compute_totals(state_);
+    check(totals.equity + totals.insurance_fund + totals.fees - totals.bad_debt == totals.net_deposits,
+          "money is not conserved");
+  }
+
+  Decoder& decoder_;
+  State& state_;
+  std::vector<Wide> net_sizes_;
+  boost::unordered_flat_set<uint64_t> trigger_sequences_;
+};
+
+}  // namespace
+
+void encode_state(const State& state, const std::function<void(ByteView)>& on_part) {
+  constexpr size_t min_part_bytes = 64 << 10;
+  Bytes bytes;
+  Encoder encoder(bytes);
+  const auto flush_if_large = [&] {
+    if (bytes.size() < min_part_bytes) return;
+    on_part(bytes);
+    bytes.clear();
+  };
+  encoder.write(uint16_t{state.version}, state.height, state.time_ms, state.funding_sample_time_ms,
+                state.trigger_sequence, state.discovery_wait_blocks, state.treasury,
+                static_cast<uint32_t>(state.markets.size()));
+  for (const Market& market : state.markets) encode_market(encoder, state, market);
+  encoder.write(state.accounts.get_count());
+  for (AccountIndex index = 0; index < state.accounts.get_count(); ++index) {
+    encode_account(encoder, state, state.accounts[index]);
+    flush_if_large();
+  }
+  for (const Market& market : state.markets) {
+    for (const Side side : both_sides) encode_book_side(encoder, state, market.id, side, flush_if_large);
+  }
+  encoder.write(state.triggers, state.dead_man_deadlines_ms, state.blocked_id_queue, state.review_queue);
+  if (!state.is_version_1()) encode_deferred_work(encoder, state, flush_if_large);
+  on_part(bytes);
+}
+
+void decode_state(Decoder& decoder, State& state) { StateDecoder(decoder, state).decode(); }
+
+}  // namespace tuvalo::frozen::exchange

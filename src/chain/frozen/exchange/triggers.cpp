@@ -1,0 +1,80 @@
+#include "frozen/exchange/triggers.hpp"
+
+#include "frozen/exchange/margin.hpp"
+#include "frozen/exchange/open_orders.hpp"
+#include "frozen/exchange/order_entry.hpp"
+
+namespace tuvalo::frozen::exchange {
+namespace {
+
+bool has_steps_left(const State& state) {
+  return (state.is_version_1() ? state.budget.match_steps : state.budget.trigger_steps) > 0;
+}
+
+// Returns the number of orders fired, at most `max_count`.
+int64_t fire_market_triggers(State& state, const Market& market, int64_t max_count) {
+  if (!market.is_active(state.time_ms) || market.is_matching_suspended(state.time_ms)) return 0;
+  int64_t count = 0;
+  for (const Side direction : both_sides) {
+    const TriggerIndex& index = state.trigger_indexes[market.id][direction];
+    for (; !index.empty() && index.begin()->first.first <= get_sign(direction) * market.get_mark(); ++count) {
+      if (count == max_count || !has_steps_left(state)) return count;
+      fire_trigger(state, index.begin()->second);
+    }
+  }
+  return count;
+}
+
+// Whether `order` must wait for a deleveraging, because it does more than reduce a position that is under water.
+bool must_wait(const State& state, Account& account, const protocol::PlaceOrder& order) {
+  if (!state.markets[order.market].is_matching_suspended(state.time_ms)) return false;
+  const Position* position = account.positions.find(order.market);
+  return position == nullptr || position->get_closable_lots(order.side) < (order.reduce_only ? 1 : order.size.value) ||
+         !get_group_margins(state, account, *position).is_under_water();
+}
+
+}  // namespace
+
+void fire_triggers(State& state) {
+  if (state.triggers.empty()) return;
+  int64_t turn_size = triggers_per_block;
+  if (!state.is_version_1()) {
+    turn_size = triggers_per_turn;
+    // Firing stops before the shared steps are closed, so an order waits for the next block instead of being cut off.
+    static_assert(trigger_steps_per_block <= shared_step_threshold);
+    state.budget.account_steps = account_steps_per_block;
+    state.budget.match_steps = order_match_steps_per_block;
+    state.budget.fill_or_kill_steps = fill_or_kill_steps_per_block;
+    state.budget.trigger_steps = trigger_steps_per_block;
+  }
+  int64_t triggers_left = triggers_per_block;
+  for (size_t turn = state.height, idle_turns = 0; triggers_left > 0 && idle_turns < state.markets.size(); ++turn) {
+    const int64_t count =
+        fire_market_triggers(state, state.markets[turn % state.markets.size()], std::min(turn_size, triggers_left));
+    triggers_left -= count;
+    idle_turns = count == 0 ? idle_turns + 1 : 0;
+  }
+}
+
+void fire_account_triggers(State& state, AccountIndex account) {
+  std::vector<OrderKey> keys;
+  visit_trigger_orders(state, account, [&](const TriggerOrder& trigger) {
+    const Market& market = state.markets[trigger.order.market];
+    if (!trigger.cancel_reason && market.is_active(state.time_ms) && is_trigger_due(trigger.order, market.get_mark())) {
+      keys.push_back({account, trigger.order.client_order_id});
+    }
+  });
+  // The orders get the step limit of any other trigger order, and the liquidations' budget pays for what they take.
+  BlockBudget& budget = state.budget;
+  budget.liquidation_work -= state.accounts[account].trigger_count;
+  budget.trigger_steps = std::exchange(budget.match_steps, order_match_steps_per_block);
+  for (const OrderKey& key : keys) {
+    // An earlier order may have closed the position, which cancels the reduce-only ones.
+    const auto entry = state.triggers.find(key);
+    if (entry != state.triggers.end() && !must_wait(state, state.accounts[account], entry->second.order))
+      fire_trigger(state, key);
+  }
+  budget.match_steps = budget.trigger_steps;
+}
+
+}  // namespace tuvalo::frozen::exchange

@@ -1,0 +1,14 @@
+// Decides which due stop and take-profit orders fire in a block, and in which order.
+#pragma once
+
+#include "frozen/exchange/state.hpp"
+
+namespace tuvalo::frozen::exchange {
+
+// Fires due orders within the block's work. The markets take turns.
+void fire_triggers(State& state);
+
+// Fires the due orders of an account that is about to be liquidated, which a backlog may have delayed.
+void fire_account_triggers(State& state, AccountIndex account);
+
+}  // namespace tuvalo::frozen::exchange

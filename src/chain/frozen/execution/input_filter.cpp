@@ -1,0 +1,21 @@
+#include "frozen/execution/input_filter.hpp"
+
+namespace tuvalo::frozen {
+
+using namespace protocol;
+
+bool exists_in_version_3(const Action& action) {
+  const auto* body = std::get_if<AccountAction>(&action.body);
+  if (body == nullptr) return action.body.index() < 2;
+  const auto* trading = std::get_if<TradingAction>(&body->operation);
+  return trading != nullptr ? trading->index() < 9 : body->operation.index() < 4;
+}
+
+bool exists_in_version_3(const Record& record) {
+  const auto* request = std::get_if<OperatorRequest>(&record);
+  if (request == nullptr) return record.index() < 6;
+  const auto* vote = std::get_if<CastVote>(&request->operation);
+  return vote != nullptr ? vote->proposal.index() < 7 : request->operation.index() < 10;
+}
+
+}  // namespace tuvalo::frozen

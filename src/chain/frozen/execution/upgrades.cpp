@@ -1,0 +1,35 @@
+#include "frozen/execution/upgrades.hpp"
+
+namespace tuvalo::frozen {
+
+using namespace protocol;
+
+Upgrades::Upgrades(const Genesis& genesis) {
+  if (genesis.protocol_version <= first_approved_version) return;
+  approved_version_ = genesis.protocol_version;
+  for (size_t index = 0; index < genesis.validators.size(); ++index) {
+    reports_.emplace(index, VersionReport{Height(0), approved_version_});
+  }
+}
+
+void Upgrades::add_report(ValidatorIndex validator, const VersionReport& report, Height height) {
+  if (report.height >= height) return;
+  VersionReport& latest = reports_.try_emplace(validator, report).first->second;
+  if (report.height > latest.height) latest = report;
+}
+
+ProtocolVersion Upgrades::get_reported_version(ValidatorIndex validator) const {
+  const auto found = reports_.find(validator);
+  return found != reports_.end() ? found->second.version : first_approved_version;
+}
+
+ProtocolVersion Upgrades::choose_next_version(const Committee& current, std::span<const ValidatorInfo> next) const {
+  if (has_supporting_quorum(current.get_validators()) && has_supporting_quorum(next)) return approved_version_;
+  return current.get_version();
+}
+
+bool Upgrades::has_supporting_quorum(std::span<const ValidatorInfo> validators) const {
+  return has_quorum(validators, [&](ValidatorIndex index) { return get_reported_version(index) >= approved_version_; });
+}
+
+}  // namespace tuvalo::frozen
