@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "block_io/deposit_seal.hpp"
-#include "execution/deposit_state.hpp"
+#include "execution/deposit_tracker.hpp"
 #include "execution/members.hpp"
 
 namespace tuvalo::execution {

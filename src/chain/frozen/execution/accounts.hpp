@@ -46,6 +46,7 @@ class AccountTable {
   }
   const Account* find_account(const protocol::AccountId& id) const;
   Account& operator[](exchange::AccountIndex index) { return accounts_[index]; }
+  const Account& operator[](exchange::AccountIndex index) const { return accounts_[index]; }
   size_t get_count() const { return accounts_.size(); }
   size_t get_unfunded_count() const { return unfunded_count_; }
 
