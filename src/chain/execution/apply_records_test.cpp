@@ -99,7 +99,7 @@ TEST_F(RecordsTest, ACopiedAttestationDoesNotCount) {
   for (ValidatorIndex validator = 0; validator < 4; ++validator)
     chain.submit_record(sealed, make_consensus_key(validator));
   chain.run_block();
-  EXPECT_FALSE(chain.state.get_deposits().is_credited(7));
+  EXPECT_FALSE(chain.state.is_deposit_credited(7));
 }
 
 TEST_F(RecordsTest, DepositsAreHeldUntilTheAccountRegisters) {

@@ -13,11 +13,11 @@ TEST(DepositTrackerTest, ARetractedAttestationCannotBeReplayedFromVersion3) {
     for (const ValidatorIndex validator : {0, 1}) chain.attest(validator, {Deposit{deposit.id}});
     chain.attest(3, {deposit});
     chain.run_block();
-    ASSERT_FALSE(chain.state.get_deposits().is_credited(deposit.id));
+    ASSERT_FALSE(chain.state.is_deposit_credited(deposit.id));
     chain.state = decode<State>(encode(chain.state)).value();
     for (const Bytes& record : records) chain.submit_record(record);
     chain.run_block();
-    EXPECT_EQ(chain.state.get_deposits().is_credited(deposit.id), version == 2);
+    EXPECT_EQ(chain.state.is_deposit_credited(deposit.id), version == 2);
   }
 }
 

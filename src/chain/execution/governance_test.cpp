@@ -85,9 +85,9 @@ TEST_F(GovernanceTest, AResumedMarketTakesTheLatestReportsInItsFirstBlock) {
   chain.run_blocks(22);
   EXPECT_EQ(chain.state.compute_oracle_prices().at(0).price, chain.prices[0]);
   pass_state(MarketState::trading);
-  ASSERT_EQ(chain.state.get_exchange().get_market_status(0).oracle_price, test_price);
+  ASSERT_EQ(chain.state.get_markets()[0].status.oracle_price, test_price);
   EXPECT_EQ(get_state_after(1), MarketState::trading);
-  EXPECT_EQ(chain.state.get_exchange().get_market_status(0).oracle_price, chain.prices[0]);
+  EXPECT_EQ(chain.state.get_markets()[0].status.oracle_price, chain.prices[0]);
 }
 
 TEST_F(GovernanceTest, TheLimitOfOpenVotesBlocksNoPause) {
@@ -196,7 +196,7 @@ TEST_F(GovernanceTest, ASettlementThatWaitedForAPauseWaitsForAReportedPrice) {
   EXPECT_NE(get_state_after(25), MarketState::settled);
   chain.prices[0] = test_price + 1'000;
   EXPECT_EQ(get_state_after(25), MarketState::settled);
-  EXPECT_EQ(chain.state.get_exchange().get_market_status(0).oracle_price, chain.prices[0]);
+  EXPECT_EQ(chain.state.get_markets()[0].status.oracle_price, chain.prices[0]);
 }
 
 TEST_F(GovernanceTest, ALateVoteForAFinalChangeSucceeds) {

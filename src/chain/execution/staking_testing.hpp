@@ -79,7 +79,9 @@ class StakingTest : public testing::Test {
 
   void expect_conservation() const {
     const StakingView view = chain.state.get_staking_view();
-    const exchange::Totals totals = chain.state.get_exchange().compute_totals();
+    State live_state = chain.state;
+    live_state.migrate();
+    const exchange::Totals totals = live_state.get_exchange().compute_totals();
     Stake held;
     for (const auto& [id, entry] : view.operators) {
       held += entry.balance + entry.bond;
