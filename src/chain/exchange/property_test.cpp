@@ -1,28 +1,26 @@
-// Runs the engine and the naive model side by side on seeded random steps. After every step they must agree on the
+// Runs the engine and the reference model side by side on seeded random steps. After every step they must agree on the
 // result, the events and every account, positions must sum to zero, and money must be conserved to the micro-USD.
 #include <gtest/gtest.h>
 
 #include "exchange/exchange_testing.hpp"
-#include "exchange/model_testing.hpp"
 #include "exchange/step_source_testing.hpp"
+#include "reference/model.hpp"
 
 namespace tuvalo::exchange {
 namespace {
 
 using namespace random_steps;
-using model::Bug;
-using model::Refusal;
+using reference::Bug;
+using reference::Refusal;
 
 constexpr int steps_per_seed = 1'200;
 
 class Comparison {
  public:
-  Comparison(uint64_t seed, Bug bug)
-      : source_(seed),
-        model_(add_markets(), account_count, bug),
-        upgrade_step_(seed % 4 < 2 ? steps_per_seed / 2 : 0),
-        old_version_(seed % 4 == 0 ? 1 : 2) {
+  Comparison(uint64_t seed, Bug bug) : source_(seed), model_(add_markets(), account_count, bug) {
     for (AccountIndex account = 0; account < account_count; ++account) engine_.add_account();
+    engine_.begin_block(height_, time_ms_);
+    model_.begin_block(height_, time_ms_);
   }
 
   // Returns the first disagreement or broken invariant.
@@ -45,7 +43,7 @@ class Comparison {
   Result<> run_step(int step, std::set<std::string>& coverage) {
     const int64_t kind = step < 12 ? 0 : source_.draw(0, 99);
     if (kind < 12) {
-      TUVALO_TRY(kind < 7 && step >= 12 ? advance_block(step, coverage) : transfer_money(coverage));
+      TUVALO_TRY(kind < 7 && step >= 12 ? advance_block(coverage) : transfer_money(coverage));
     } else if (kind < 20 || step < 12 + market_count) {
       const auto market = static_cast<MarketId>(step % market_count);
       const int64_t price = source_.draw_mark(engine_.get_market_status(market).oracle_price.value);
@@ -72,7 +70,7 @@ class Comparison {
     return compare_accounts();
   }
 
-  // Turns some actions into those that version 2 added.
+  // Turns some actions into whole-position triggers and amendments.
   TradingAction draw_action(AccountIndex account) {
     TradingAction action = source_.draw_action(engine_, account);
     if (auto* order = std::get_if<PlaceOrder>(&action);
@@ -81,7 +79,7 @@ class Comparison {
       order->reduce_only = true;
     }
     const auto* modify = std::get_if<ModifyOrder>(&action);
-    if (modify == nullptr || version_ == 1 || source_.draw_chance(40)) return action;
+    if (modify == nullptr || source_.draw_chance(40)) return action;
     return AmendOrder{modify->client_order_id, modify->market, source_.pick<std::optional<Price>>({{}, modify->price}),
                       source_.pick<std::optional<Size>>({{}, Size(1), modify->size, modify->size})};
   }
@@ -111,7 +109,7 @@ class Comparison {
     return compare_results(engine_.withdraw(account, withdrawal), model_.withdraw(account, withdrawal.value), coverage);
   }
 
-  Result<> advance_block(int step, std::set<std::string>& coverage) {
+  Result<> advance_block(std::set<std::string>& coverage) {
     engine_.end_block();
     model_.end_block();
     TUVALO_TRY(compare_events(coverage));
@@ -123,9 +121,8 @@ class Comparison {
 
     height_ += source_.pick({1, 1, 1, 1, 13, 40});
     time_ms_ += source_.draw_chance(5) ? 3'600'000 - time_ms_ % 3'600'000 : source_.pick({0, 50, 50, 50, 900, 5'000});
-    version_ = step >= upgrade_step_ ? latest_protocol_version : old_version_;
-    engine_.begin_block(height_, time_ms_, version_);
-    model_.begin_block(height_, time_ms_, version_);
+    engine_.begin_block(height_, time_ms_);
+    model_.begin_block(height_, time_ms_);
     event_count_ = 0;
     for (MarketId market = 0; market < market_count; ++market) {
       const Price price = engine_.get_market_status(market).oracle_price;
@@ -147,8 +144,10 @@ class Comparison {
 
   Result<> compare_events(std::set<std::string>& coverage) {
     const auto actual = engine_.get_events().subspan(std::exchange(event_count_, engine_.get_events().size()));
-    const std::vector<AccountEvent> expected = std::exchange(model_.events, {});
-    const auto [left, right] = std::ranges::mismatch(actual, expected);
+    const std::vector<reference::AccountEvent> expected = std::exchange(model_.events, {});
+    const auto [left, right] = std::ranges::mismatch(actual, expected, [](const auto& first, const auto& second) {
+      return first.account == second.account && first.event == second.event;
+    });
     if (left != actual.end() || right != expected.end()) {
       const auto describe = [](auto event, auto end) {
         return event == end ? "none" : to_hex(encode(event->account, event->event));
@@ -173,12 +172,12 @@ class Comparison {
       AccountView view = engine_.get_account_view(account);
       for (const PositionView& position : std::exchange(view.positions, {})) {
         net_sizes[position.market] += position.size.value;
-        const model::Holding& holding = model_.get_holding(account, position.market);
-        if (holding.size != position.size.value || model::to_money(holding.margin) != position.isolated_margin)
+        const reference::Holding& holding = model_.get_holding(account, position.market);
+        if (holding.size != position.size.value || reference::to_money(holding.margin) != position.isolated_margin)
           return make_error("a position of account {} differs", account);
       }
       if (view != model_.get_view(account)) return make_error("the view of account {} differs", account);
-      if (view.balance != model::to_money(settled_[account]))
+      if (view.balance != reference::to_money(settled_[account]))
         return make_error("the events of account {} do not sum to its balance", account);
     }
     if (net_sizes != decltype(net_sizes){}) return make_error("positions do not sum to zero");
@@ -192,11 +191,8 @@ class Comparison {
 
   StepSource source_;
   Exchange engine_;
-  model::Model model_;
-  int upgrade_step_;
-  ProtocolVersion old_version_;
-  ProtocolVersion version_ = first_protocol_version;
-  std::array<model::Integer, account_count> settled_;
+  reference::Model model_;
+  std::array<reference::Integer, account_count> settled_;
   size_t event_count_ = 0;
   uint64_t height_ = 0;
   uint64_t time_ms_ = 0;
