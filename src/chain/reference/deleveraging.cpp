@@ -7,9 +7,8 @@ using namespace protocol;
 
 void Model::rank(MarketId market, int sign) {
   std::set<std::tuple<bool, Integer, AccountIndex>> keys;
-  for (AccountIndex account = 0; account < traders_.size(); ++account) {
+  for (const AccountIndex account : listings_[market].holders[sign]) {
     const Holding& holding = get_holding(account, market);
-    if (holding.size.sign() != sign) continue;
     const Integer equity = get_equity(account, get_group(account, market));
     const Integer notional = get_notional(account, market);
     const auto to_ratio = [](const Integer& numerator, const Integer& denominator) {

@@ -10,36 +10,48 @@ Integer Model::get_owed_funding(AccountIndex account, MarketId market) const {
   return round_up(holding.size * (listings_[market].funding_index - holding.funding_index), billion);
 }
 
+// The account's side of pay_funding().
+void Model::deduct_funding(AccountIndex account, MarketId market) {
+  Holding holding = get_holding(account, market);
+  if (holding.funding_index == listings_[market].funding_index) return;
+  (holding.is_isolated ? holding.margin : traders_[account].cash) -= get_owed_funding(account, market);
+  holding.funding_index = listings_[market].funding_index;
+  set_holding(account, market, holding);
+}
+
 void Model::pay_funding(AccountIndex account, MarketId market) {
-  Holding& holding = traders_[account].holdings[market];
+  const Holding& holding = get_holding(account, market);
   const Integer owed = get_owed_funding(account, market);
   funding_dust_ += owed * billion - holding.size * (listings_[market].funding_index - holding.funding_index);
   receive_income(fund_, funding_dust_ / billion);
   funding_dust_ %= billion;
-  holding.funding_index = listings_[market].funding_index;
-  (holding.is_isolated ? holding.margin : traders_[account].cash) -= owed;
+  deduct_funding(account, market);
   if (owed != 0) events.push_back({account, FundingEvent{market, to_money(-owed)}});
 }
 
 // max(impact price - mark, 0) x `lots` for the bids (`sign` 1), and the mirror image for the asks.
-Integer Model::get_impact_excess(MarketId market, int sign, Integer lots) const {
-  Model book = *this;
-  const int64_t limit = get_band_limit(market, -sign);
+Integer Model::get_impact_excess(MarketId market, int sign, Integer lots) {
+  Trial trial(*this, market);
   Integer excess;
-  for (std::optional<OpenOrder> best; lots > 0 && (best = book.find_best(market, -sign, limit));) {
-    const PlaceOrder& order = best->order;
+  std::set<int64_t> prices;
+  int64_t order_count = 0;
+  for (const auto& [priority, key] : listings_[market].books[sign]) {
+    const OpenOrder& resting = *find_order(key.first, key.second);
+    const PlaceOrder& order = resting.order;
+    prices.insert(order.price.value);
+    if (lots == 0 || sign * order.price.value < sign * get_band_limit(market, -sign) || prices.size() > 1'000 ||
+        ++order_count > 4'096)
+      break;
     auto size = static_cast<int64_t>(std::min<Integer>(lots, order.size.value));
     if (order.reduce_only)
-      size = static_cast<int64_t>(std::clamp<Integer>(-sign * book.get_holding(best->owner, market).size, 0, size));
-    const Integer fee =
-        round_up(get_value(market, order.price.value, size) * listings_[market].parameters.maker_fee_ppm, 1'000'000);
-    const Leg leg{best->owner, order.client_order_id, FillType::maker, sign, fee};
-    if (size > 0 && !book.would_allow_fill(leg, market, order.price.value, size, true)) size = 0;
-    if (size > 0) {
-      book.pay_funding(best->owner, market);
-      book.book_fill(leg, market, order.price.value, size);
-    }
-    book.erase_order(best->owner, order.client_order_id);
+      size = static_cast<int64_t>(std::clamp<Integer>(-sign * get_holding(resting.owner, market).size, 0, size));
+    const Leg leg = make_maker_leg(resting, size);
+    const bool can_fill =
+        size > 0 && !has_switch_expired(resting.owner, order) && would_allow_fill(leg, order, order.price.value, size);
+    trial.save_account(resting.owner);
+    add_open_lots(resting.owner, order, can_fill ? -size : -order.size.value);
+    if (!can_fill) continue;
+    apply_fill(leg, market, order.price.value, size);
     excess += Integer(size) * sign * (order.price.value - listings_[market].mark);
     lots -= size;
   }
@@ -56,8 +68,10 @@ void Model::run_funding() {
       const Integer cap = Integer(listing.parameters.max_funding_rate_ppm) * 1'000;
       const Integer rate =
           std::clamp<Integer>((mean + std::clamp<Integer>(100'000 - mean, -500'000, 500'000)) / 8, -cap, cap);
-      listing.funding_index +=
-          rate * (bug_ == Bug::funding_charges_halts ? 720 : listing.premiums.size()) / 720 * lot_value;
+      const Integer charged_rate = rate * (bug_ == Bug::funding_charges_halts ? 720 : listing.premiums.size()) / 720;
+      listing.funding_index += charged_rate * lot_value;
+      funding_rates_ppb.emplace_back(market, static_cast<int64_t>(charged_rate));
+      invalidate_valuations();
       listing.premiums.clear();
       has_found_bankrupt_positions_ = false;
     }

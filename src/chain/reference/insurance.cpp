@@ -21,12 +21,14 @@ void Model::move_fund(MarketId market, const Integer& amount) {
   listings_[market].drawn = std::max<Integer>(listings_[market].drawn - amount, 0);
 }
 
-void Model::write_off(AccountIndex account, MarketId market, Integer& balance, const Integer& amount) {
+void Model::write_off(AccountIndex account, MarketId market, const Integer& amount) {
   const Integer covered = std::min<Integer>(amount, get_available_fund(market));
   move_fund(market, -covered);
   bad_debt_ += amount - covered;
   events.push_back({account, WriteOffEvent{to_money(amount)}});
-  balance += amount;
+  Holding holding = get_holding(account, market);
+  (holding.is_isolated ? holding.margin : traders_[account].cash) += amount;
+  set_holding(account, market, holding);
 }
 
 void Model::write_off_unexplained(AccountIndex account, MarketId market, const Integer& older_loss) {
@@ -39,7 +41,7 @@ void Model::write_off_unexplained(AccountIndex account, MarketId market, const I
     if (is_corrected(other)) corrected += loss[1];
   }
   rest += std::min(older_loss, corrected);
-  if (rest > 0) write_off(account, market, traders_[account].cash, rest);
+  if (rest > 0) write_off(account, market, rest);
 }
 
 }  // namespace tuvalo::reference

@@ -88,7 +88,8 @@ void Model::sell_slices(AccountIndex account, MarketId market) {
                      Size(static_cast<int64_t>(std::min(slice, get_lots()))),
                      TimeInForce::ioc,
                      true};
-    match(account, order, bankruptcy_price);
+    int64_t steps_left = INT64_MAX;
+    match(account, order, bankruptcy_price, steps_left);
     if (order.size.value > 0) return;
   }
 }

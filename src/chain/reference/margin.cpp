@@ -24,18 +24,14 @@ Integer Model::get_initial(AccountIndex account, MarketId market, const Integer&
 }
 
 Integer Model::get_initial(AccountIndex account, Group group) const {
-  if (group) return get_initial(account, *group, abs(get_holding(account, *group).size));
-  Integer margin;
-  for (size_t market = 0; market < listings_.size(); ++market) {
-    margin += get_initial(account, market, get_exposure(account, market));
-    if (get_holding(account, market).is_isolated) margin -= get_initial(account, Group(market));
-  }
-  return margin;
+  return group ? get_initial(account, *group, abs(get_holding(account, *group).size)) : get_valuation(account).initial;
 }
 
-Integer Model::get_exposure(AccountIndex account, MarketId market) const {
-  const Integer& size = get_holding(account, market).size;
-  return std::max(abs(size + get_open_lots(account, market, 1)), abs(size - get_open_lots(account, market, -1)));
+// Net of funding.
+Integer Model::get_profit(AccountIndex account, MarketId market) const {
+  const Holding& holding = get_holding(account, market);
+  return holding.size.sign() * (get_notional(account, market) - holding.entry_notional) -
+         get_owed_funding(account, market);
 }
 
 // Each band of notional pays its own tier's rate, like a progressive tax.
@@ -58,8 +54,8 @@ Group Model::get_group(AccountIndex account, MarketId market) const {
 
 std::vector<Group> Model::list_groups(AccountIndex account) const {
   std::vector<Group> groups;
-  for (size_t market = 0; market < listings_.size(); ++market) {
-    if (get_holding(account, market).is_isolated) groups.emplace_back(market);
+  for (const auto& [market, holding] : traders_[account].holdings) {
+    if (holding.is_isolated) groups.emplace_back(market);
   }
   groups.emplace_back();
   return groups;
@@ -67,8 +63,8 @@ std::vector<Group> Model::list_groups(AccountIndex account) const {
 
 std::vector<MarketId> Model::list_markets(AccountIndex account, Group group) const {
   std::vector<MarketId> markets;
-  for (size_t market = 0; market < listings_.size(); ++market) {
-    if (get_group(account, market) == group && get_holding(account, market).size != 0) markets.push_back(market);
+  for (const auto& [market, holding] : traders_[account].holdings) {
+    if (holding.size != 0 && (holding.is_isolated ? group == market : !group)) markets.push_back(market);
   }
   return markets;
 }
@@ -80,24 +76,17 @@ std::vector<MarketId> Model::list_fresh_markets(AccountIndex account, Group grou
 }
 
 Integer Model::get_equity(AccountIndex account, Group group) const {
-  Integer equity = group ? get_holding(account, *group).margin : traders_[account].cash;
-  for (const MarketId market : list_markets(account, group)) {
-    const Holding& holding = get_holding(account, market);
-    equity += holding.size.sign() * (get_notional(account, market) - holding.entry_notional) -
-              get_owed_funding(account, market);
-  }
-  return equity;
+  if (group) return get_holding(account, *group).margin + get_profit(account, *group);
+  return traders_[account].cash + get_valuation(account).profit;
 }
 
 Integer Model::get_maintenance(AccountIndex account, Group group) const {
-  Integer margin;
-  for (const MarketId market : list_markets(account, group)) margin += get_position_maintenance(account, market);
-  return margin;
+  return group ? get_position_maintenance(account, *group) : get_valuation(account).maintenance;
 }
 
 bool Model::can_change_settings(AccountIndex account, MarketId market) const {
-  const auto has_settings = [](const Holding& holding) { return holding.leverage != 0 || holding.is_isolated; };
-  return has_settings(get_holding(account, market)) ||
+  const auto has_settings = [](const auto& entry) { return entry.second.has_settings(); };
+  return get_holding(account, market).has_settings() ||
          can_add_entry(account, std::ranges::count_if(traders_[account].holdings, has_settings));
 }
 
@@ -117,38 +106,43 @@ Refusal Model::act(AccountIndex account, const SetLeverage& action) {
     return TradingRefusal::invalid_leverage;
   }
   if (!can_change_settings(account, action.market)) return TradingRefusal::insufficient_collateral;
-  Model after = *this;
-  after.traders_[account].holdings[action.market].leverage = action.leverage;
-  for (const Group group : {Group(), get_group(account, action.market)}) {
-    if (after.get_initial(account, group) > std::max(get_initial(account, group), get_equity(account, group))) {
-      return TradingRefusal::insufficient_margin;
-    }
+  const Group group = get_group(account, action.market);
+  const auto get_limit = [&](Group limited) {
+    return std::max(get_initial(account, limited), get_equity(account, limited));
+  };
+  const Integer cross_limit = get_limit(Group());
+  const Integer group_limit = get_limit(group);
+  const Holding old = get_holding(account, action.market);
+  Holding holding = old;
+  holding.leverage = action.leverage;
+  set_holding(account, action.market, holding);
+  if (get_initial(account, Group()) > cross_limit || get_initial(account, group) > group_limit) {
+    set_holding(account, action.market, old);
+    return TradingRefusal::insufficient_margin;
   }
-  *this = after;
   return report_settings(account, action.market);
 }
 
 Refusal Model::act(AccountIndex account, const SetMarginMode& action) {
-  Holding& holding = traders_[account].holdings[action.market];
-  const bool has_orders = std::ranges::any_of(orders_, [&](const OpenOrder& open) {
-    return open.owner == account && open.order.market == action.market && open.order.trigger == TriggerType::none;
-  });
+  Holding holding = get_holding(account, action.market);
   const bool is_isolated = action.mode == MarginMode::isolated;
-  if (is_isolated != holding.is_isolated && (holding.size != 0 || has_orders))
+  if (is_isolated != holding.is_isolated && (holding.size != 0 || has_resting_order(account, action.market)))
     return TradingRefusal::position_or_orders_open;
   if (is_isolated && !can_change_settings(account, action.market)) return TradingRefusal::insufficient_collateral;
   holding.is_isolated = is_isolated;
+  set_holding(account, action.market, holding);
   return report_settings(account, action.market);
 }
 
 Refusal Model::act(AccountIndex account, const TransferIsolatedMargin& action) {
   const Integer amount = action.amount.value;
-  Holding& holding = traders_[account].holdings[action.market];
+  Holding holding = get_holding(account, action.market);
   if (amount == 0) return TradingRefusal::invalid_amount;
   if (!holding.is_isolated || holding.size == 0) return TradingRefusal::no_isolated_position;
   if (const Refusal refusal = check_removal(account, amount > 0 ? Group() : Group(action.market), abs(amount)))
     return refusal;
   holding.margin += amount;
+  set_holding(account, action.market, holding);
   traders_[account].cash -= amount;
   return report_settings(account, action.market);
 }

@@ -18,17 +18,20 @@ int64_t Model::get_band_limit(MarketId market, int sign) const {
   return static_cast<int64_t>(std::clamp<Integer>(limit, 1, raise_two(46) / listing.parameters.tick_lot_value));
 }
 
+Refusal Model::check_mark(MarketId market, int64_t price) const {
+  if (price <= 0) return TradingRefusal::invalid_price;
+  if (price != listings_[market].mark && (get_value(market, price, 1) > raise_two(46) ||
+                                          get_value(market, price, listings_[market].long_lots) > raise_two(60)))
+    return TradingRefusal::overflow;
+  return std::nullopt;
+}
+
 Refusal Model::set_oracle_price(MarketId market, int64_t price) {
   if (listings_[market].state == MarketState::settled) return TradingRefusal::market_settled;
   if (listings_[market].state == MarketState::paused && price != listings_[market].mark)
     return TradingRefusal::market_paused;
-  if (price <= 0) return TradingRefusal::invalid_price;
-  Integer long_lots;
-  for (const Trader& trader : traders_) long_lots += std::max<Integer>(trader.holdings[market].size, 0);
-  if (price != listings_[market].mark &&
-      (get_value(market, price, 1) > raise_two(46) || get_value(market, price, long_lots) > raise_two(60))) {
-    return TradingRefusal::overflow;
-  }
+  if (const Refusal refusal = check_mark(market, price)) return refusal;
+  invalidate_valuations();
   if (listings_[market].mark != 0) listings_[market].replaced_marks.emplace(height_, listings_[market].mark);
   auto& daily_marks = listings_[market].daily_marks;
   if (time_ms_ / 86'400'000 > listings_[market].mark_time_ms / 86'400'000 &&
@@ -54,11 +57,12 @@ bool Model::set_market_state(MarketId market, MarketState state, int64_t price) 
   if (listings_[market].state == MarketState::settled) return false;
   const MarketState old_state = std::exchange(listings_[market].state, MarketState::trading);
   const bool is_announced =
-      (state == MarketState::delisted || state == MarketState::paused) && !Model(*this).set_oracle_price(market, price);
+      (state == MarketState::delisted || state == MarketState::paused) && !check_mark(market, price);
   const bool is_valid =
       price == 0 || is_announced || (state == MarketState::settled && !set_oracle_price(market, price));
   listings_[market].state = is_valid ? state : old_state;
   if (!is_valid) return false;
+  invalidate_valuations();
   if (is_announced || state == old_state || state == MarketState::settled ||
       (state == MarketState::trading && old_state != MarketState::paused))
     listings_[market].announced_price = is_announced ? price : 0;
@@ -72,35 +76,29 @@ bool Model::set_market_state(MarketId market, MarketState state, int64_t price) 
   return true;
 }
 
+void Model::add_market(const MarketParameters& parameters) { listings_.push_back({parameters}); }
+
 void Model::update_market(MarketId market, const MarketParameters& parameters) {
   listings_[market].parameters = parameters;
   listings_[market].drawn = 0;
+  invalidate_valuations();
   has_found_bankrupt_positions_ = false;
 }
 
 void Model::close_settled_market(MarketId market) {
-  std::multimap<std::tuple<bool, int, int64_t>, OpenOrder> orders;
-  for (const OpenOrder& open : orders_) {
-    const PlaceOrder& order = open.order;
-    const bool is_trigger = order.trigger != TriggerType::none;
-    const int sign = is_trigger ? get_direction(order) : to_sign(order.side);
-    if (order.market == market)
-      orders.emplace(std::tuple(is_trigger, -sign, sign * (is_trigger ? order.trigger_price : -order.price).value),
-                     open);
+  const Listing& listing = listings_[market];
+  for (const OrderQueue* queue : {&listing.books[1], &listing.books[-1], &listing.triggers[1], &listing.triggers[-1]}) {
+    while (!queue->empty()) {
+      const auto [account, id] = queue->begin()->second;
+      if (!finish_trigger_cancel(account, id)) cancel_order(account, id, CancelReason::market_settled);
+    }
   }
-  for (const auto& [key, open] : orders) {
-    cancel_where(open.owner, CancelReason::market_settled,
-                 [id = open.order.client_order_id](const PlaceOrder& order) { return order.client_order_id == id; });
-  }
-  const auto find_holder = [&](int sign) {
-    const auto has_sign = [&](const Trader& trader) { return trader.holdings[market].size.sign() == sign; };
-    return static_cast<AccountIndex>(std::ranges::find_if(traders_, has_sign) - traders_.begin());
-  };
-  while (find_holder(1) < traders_.size()) {
-    const Integer lots = std::min(get_holding(find_holder(1), market).size, -get_holding(find_holder(-1), market).size);
-    execute_trade({find_holder(1), {}, FillType::settlement, -1, 0, 0},
-                  {find_holder(-1), {}, FillType::settlement, 1, 0, 0}, market, listings_[market].mark,
-                  static_cast<int64_t>(lots));
+  while (listing.long_lots > 0) {
+    const AccountIndex seller = *listing.holders[1].begin();
+    const AccountIndex buyer = *listing.holders[-1].begin();
+    const Integer lots = std::min(get_holding(seller, market).size, -get_holding(buyer, market).size);
+    execute_trade({seller, {}, FillType::settlement, -1, 0, 0}, {buyer, {}, FillType::settlement, 1, 0, 0}, market,
+                  listing.mark, static_cast<int64_t>(lots));
   }
 }
 

@@ -1,193 +1,123 @@
-// Matching an order against the book, and booking fills.
+// Matching an order against the book.
 #include "reference/model.hpp"
 
 namespace tuvalo::reference {
 
 using namespace protocol;
 
-// The best resting order for a taker of `sign`.
-std::optional<OpenOrder> Model::find_best(MarketId market, int sign, int64_t limit) const {
-  std::optional<OpenOrder> best;
-  for (const OpenOrder& open : orders_) {
-    const PlaceOrder& order = open.order;
-    if (order.market != market || order.trigger != TriggerType::none || to_sign(order.side) == sign ||
-        sign * order.price.value > sign * limit)
-      continue;
-    if (!best || sign * order.price.value < sign * best->order.price.value ||
-        (bug_ == Bug::newest_order_first && order.price == best->order.price)) {
-      best = open;
-    }
-  }
-  return best;
+// The best resting order for a taker of `sign`, or null.
+const OpenOrder* Model::find_best(MarketId market, int sign, int64_t limit) const {
+  const OrderQueue& book = listings_[market].books[-sign];
+  if (book.empty() || book.begin()->first.first > sign * limit) return nullptr;
+  return find_order(book.begin()->second.first, book.begin()->second.second);
 }
 
-std::optional<CancelReason> Model::match(AccountIndex account, PlaceOrder& order,
-                                         std::optional<int64_t> bankruptcy_price) {
+Leg Model::make_maker_leg(const OpenOrder& resting, int64_t size) const {
+  const PlaceOrder& order = resting.order;
+  return {resting.owner,
+          order.client_order_id,
+          FillType::maker,
+          to_sign(order.side),
+          get_fee(order.market, order.price.value, size, listings_[order.market].parameters.maker_fee_ppm),
+          order.size.value - size};
+}
+
+// `bankruptcy_price` is present for a liquidation. Changes nothing.
+Step Model::plan_step(AccountIndex account, const PlaceOrder& order, const OpenOrder& resting,
+                      std::optional<int64_t> bankruptcy_price) {
   const MarketId market = order.market;
-  const MarketParameters& parameters = listings_[market].parameters;
   const int sign = to_sign(order.side);
+  const int64_t price = resting.order.price.value;
+  Integer lots = std::min(order.size, resting.order.size).value;
+  if (order.reduce_only) lots = std::min(lots, -sign * get_holding(account, market).size);
+  const Integer surplus = bankruptcy_price ? get_value(market, sign * (*bankruptcy_price - price), 1) : 0;
+  if (surplus < 0) lots = std::min(lots, get_available_fund(market) / -surplus);
+  if (lots <= 0) return {.taker_reason = CancelReason::reduce_only};
+  if (has_switch_expired(resting.owner, resting.order)) return {.maker_reason = CancelReason::dead_man_switch};
+  if (resting.owner == account) return {.maker_reason = CancelReason::self_trade};
+  const Integer closable_lots = sign * get_holding(resting.owner, market).size;
+  if (resting.order.reduce_only && bug_ != Bug::no_reduce_only_cap) lots = std::min(lots, closable_lots);
+  if (lots <= 0) return {.maker_reason = CancelReason::reduce_only};
+  if (!is_fresh(market)) lots = std::min(lots, closable_lots);
+  if (lots <= 0) return {.maker_reason = CancelReason::stale_oracle};
+
+  const auto size = static_cast<int64_t>(lots);
+  const Leg maker = make_maker_leg(resting, size);
+  Leg taker{account,
+            order.client_order_id,
+            FillType::taker,
+            sign,
+            get_fee(market, price, size, listings_[market].parameters.taker_fee_ppm),
+            order.size.value - size};
+  if (bankruptcy_price)
+    taker = {
+        account,        {}, FillType::liquidation, sign, std::min(get_fee(market, price, size, 10'000), surplus * size),
+        taker.remaining};
+  if (bug_ != Bug::no_maker_margin_check && !would_allow_fill(maker, resting.order, price, size))
+    return {.maker_reason = CancelReason::insufficient_margin};
+  if (!bankruptcy_price && !would_allow_fill(taker, order, price, size))
+    return {.taker_reason = CancelReason::insufficient_margin};
+  return {.maker = maker, .taker = taker, .size = size};
+}
+
+// Lowers `order.size` by what trades. Returns why the rest must not rest.
+std::optional<CancelReason> Model::match(AccountIndex account, PlaceOrder& order,
+                                         std::optional<int64_t> bankruptcy_price, int64_t& steps_left) {
   while (order.size.value > 0) {
-    if (order.reduce_only && get_holding(account, market).size == 0) return CancelReason::reduce_only;
-    const std::optional<OpenOrder> best = find_best(market, sign, order.price.value);
-    if (!best) break;
-    const ClientOrderId id = best->order.client_order_id;
-    const auto cancel_best = [&](CancelReason reason) {
-      cancel_where(best->owner, reason, [&](const PlaceOrder& other) { return other.client_order_id == id; });
-    };
-    if (best->owner == account) {
-      cancel_best(CancelReason::self_trade);
+    if (order.reduce_only && get_holding(account, order.market).size == 0) return CancelReason::reduce_only;
+    const OpenOrder* best = find_best(order.market, to_sign(order.side), order.price.value);
+    if (best == nullptr) break;
+    if (steps_left <= 0) return CancelReason::match_limit;
+    --steps_left;
+    const OpenOrder resting = *best;
+    const Step step = plan_step(account, order, resting, bankruptcy_price);
+    if (step.taker_reason) return step.taker_reason;
+    if (step.maker_reason) {
+      cancel_order(resting.owner, resting.order.client_order_id, *step.maker_reason);
       continue;
     }
-    const int64_t price = best->order.price.value;
-    Integer lots = std::min(order.size, best->order.size).value;
-    if (order.reduce_only) lots = std::min(lots, abs(get_holding(account, market).size));
-    if (best->order.reduce_only && bug_ != Bug::no_reduce_only_cap)
-      lots = std::min(lots, abs(get_holding(best->owner, market).size));
-    if (!is_fresh(market)) {
-      lots = std::min<Integer>(lots, sign * get_holding(best->owner, market).size);
-      if (lots <= 0) {
-        cancel_best(CancelReason::stale_oracle);
-        continue;
-      }
-    }
-    const Integer surplus = bankruptcy_price ? get_value(market, sign * (*bankruptcy_price - price), 1) : 0;
-    if (surplus < 0) lots = std::min(lots, get_available_fund(market) / -surplus);
-    if (lots == 0) return CancelReason::reduce_only;
-
-    const auto size = static_cast<int64_t>(lots);
-    const auto get_fee = [&](uint32_t ppm) {
-      return (bug_ == Bug::fee_rounds_down ? round_down : round_up)(get_value(market, price, size) * ppm, 1'000'000);
-    };
-    const Leg maker{
-        best->owner, id, FillType::maker, -sign, get_fee(parameters.maker_fee_ppm), best->order.size.value - size};
-    Leg taker{account,
-              order.client_order_id,
-              FillType::taker,
-              sign,
-              get_fee(parameters.taker_fee_ppm),
-              order.size.value - size};
-    if (bankruptcy_price)
-      taker = {account, {}, FillType::liquidation, sign, std::min(get_fee(10'000), surplus * size), taker.remaining};
-    if (bug_ != Bug::no_maker_margin_check && !would_allow_fill(maker, market, price, size, true)) {
-      cancel_best(CancelReason::insufficient_margin);
-      continue;
-    }
-    if (!bankruptcy_price && !would_allow_fill(taker, market, price, size, false))
-      return CancelReason::insufficient_margin;
-
-    order.size.value -= size;
-    find_order(best->owner, id)->order.size.value -= size;
-    find_order(best->owner, id)->filled += size;
-    if (maker.remaining == 0) erase_order(best->owner, id);
-    execute_trade(maker, taker, market, price, size);
+    order.size.value -= step.size;
+    reduce_order(resting.owner, resting.order.client_order_id, step.size, step.size);
+    execute_trade(step.maker, step.taker, order.market, resting.order.price.value, step.size);
   }
   return std::nullopt;
 }
 
-bool Model::would_allow_fill(const Leg& leg, MarketId market, int64_t price, int64_t size, bool is_resting) const {
-  Model after = *this;
-  if (is_resting) after.find_order(leg.account, *leg.id)->order.size.value -= size;
-  after.pay_funding(leg.account, market);
-  after.book_fill(leg, market, price, size);
-  const AccountIndex account = leg.account;
-  const Holding& holding = after.get_holding(account, market);
-  const Group group = get_group(account, market);
-  if (holding.size.sign() == leg.sign) {
-    if (abs(holding.size) > raise_two(40) ||
-        std::max(holding.entry_notional, after.get_notional(account, market)) > raise_two(56))
-      return false;
-    if (const Integer unpriced = after.get_unpriced_notional(account);
-        unpriced > 0 && after.get_usable_equity(account, Group()) < after.get_initial(account, Group()) + unpriced)
-      return false;
-    if (group) {
-      const Integer& old_size = get_holding(account, market).size;
-      const Integer needed_equity =
-          old_size.sign() == leg.sign
-              ? get_maintenance(account, group)
-              : get_value(market, listings_[market].mark - price, old_size) + round_up(leg.fee * abs(old_size), size);
-      return get_equity(account, group) >= needed_equity && after.get_usable_equity(account, group) >= 0 &&
-             after.get_usable_equity(account, Group()) >= after.get_initial(account, Group());
-    }
+// Returns whether match() would fill all of `order`, and its steps: `step_limit` + 1 if that limit ends it.
+std::pair<bool, int64_t> Model::simulate_match(AccountIndex account, PlaceOrder order, int64_t step_limit) {
+  const int sign = to_sign(order.side);
+  Trial trial(*this, order.market);
+  trial.save_account(account);
+  int64_t step_count = 0;
+  for (const auto& [priority, key] : listings_[order.market].books[-sign]) {
+    if (order.size.value == 0 || priority.first > sign * order.price.value || ++step_count > step_limit) break;
+    const OpenOrder& resting = *find_order(key.first, key.second);
+    const Step step = plan_step(account, order, resting, std::nullopt);
+    if (step.taker_reason) break;
+    trial.save_account(resting.owner);
+    add_open_lots(resting.owner, resting.order, step.maker_reason ? -resting.order.size.value : -step.size);
+    if (step.maker_reason) continue;
+    for (const Leg& leg : {step.maker, step.taker}) apply_fill(leg, order.market, resting.order.price.value, step.size);
+    order.size.value -= step.size;
   }
-  if (const Integer deficit = -get_equity(account, group); !group && deficit > 0) {
-    const auto loss = get_recent_loss(account, market);
-    const Integer lots = abs(get_holding(account, market).size);
-    const Integer owed = std::min(deficit, std::accumulate(loss.begin(), loss.end(), Integer()));
-    if ((after.get_equity(account, group) + deficit) * lots < owed * std::min<Integer>(size, lots)) return false;
-  }
-  const Integer maintenance = after.get_maintenance(account, group);
-  const auto allows_change = [&](const Integer& old_equity, const Integer& equity) {
-    return equity >= after.get_initial(account, group) ||
-           (maintenance <= get_maintenance(account, group) &&
-            equity * get_maintenance(account, group) >= old_equity * maintenance);
-  };
-  return allows_change(get_equity(account, group), after.get_equity(account, group)) &&
-         (get_maintenance(account, group) - maintenance >
-              std::max<Integer>(get_equity(account, group) - after.get_equity(account, group), 0) ||
-          (maintenance < get_maintenance(account, group) && after.get_usable_equity(account, group) >= maintenance) ||
-          allows_change(get_usable_equity(account, group), after.get_usable_equity(account, group)));
+  return {order.size.value == 0, step_count};
 }
 
-void Model::book_fill(const Leg& leg, MarketId market, int64_t price, int64_t size) {
-  Trader& trader = traders_[leg.account];
-  Holding& holding = trader.holdings[market];
-  const Integer closed = holding.size.sign() == -leg.sign ? std::min<Integer>(abs(holding.size), size) : 0;
-  const auto get_missing_margin = [&] {
-    return std::max<Integer>(get_initial(leg.account, Group(market)) - get_equity(leg.account, market), 0);
-  };
-  const Integer kept_loss = holding.is_isolated && closed == 0 ? get_missing_margin() : 0;
-  Integer profit;
-  if (closed > 0) {
-    const Integer share = holding.size > 0 ? round_up(holding.entry_notional * closed, holding.size)
-                                           : round_down(holding.entry_notional * closed, -holding.size);
-    profit = holding.size.sign() * (get_value(market, price, closed) - share);
-    holding.entry_notional -= share;
+// A failed check costs steps: those of the book's depth if that is too small, and otherwise those of the match.
+Refusal Model::check_fill_or_kill(AccountIndex account, const PlaceOrder& order) {
+  const int sign = to_sign(order.side);
+  const int64_t step_limit = get_step_limit(account, /*is_check=*/true);
+  int64_t step_count = 0;
+  Integer depth;
+  for (const auto& [priority, key] : listings_[order.market].books[-sign]) {
+    if (depth >= order.size.value || priority.first > sign * order.price.value || ++step_count > step_limit) break;
+    if (key.first != account) depth += find_order(key.first, key.second)->order.size.value;
   }
-  holding.entry_notional += get_value(market, price, size - closed);
-  holding.size += leg.sign * size;
-  for (const MarketId other : list_markets(leg.account, get_group(leg.account, market))) {
-    if (profit < 0 && listings_[other].state == MarketState::paused)
-      listings_[other].losses_in_pause[leg.account] -= profit;
-  }
-  (holding.is_isolated ? holding.margin : trader.cash) += profit - leg.fee;
-  if (holding.is_isolated) {
-    Integer moved;
-    if (closed < size) moved = std::max<Integer>(get_missing_margin() - kept_loss, 0);
-    if (holding.size == 0 && holding.margin > 0) moved = -holding.margin;
-    holding.margin += moved;
-    trader.cash -= moved;
-  }
-  if (leg.type == FillType::liquidation) {
-    move_fund(market, leg.fee);
-  } else {
-    receive_income(fees_, leg.fee);
-  }
-  events.push_back(
-      {leg.account, FillEvent{leg.id, market, leg.sign > 0 ? Side::buy : Side::sell, leg.type, Price(price), Size(size),
-                              Size(leg.remaining), to_money(profit), to_money(leg.fee), to_money(profit - leg.fee),
-                              Size(static_cast<int64_t>(holding.size)), to_money(holding.entry_notional)}});
-}
-
-void Model::execute_trade(const Leg& maker, const Leg& taker, MarketId market, int64_t price, int64_t size) {
-  std::vector<std::pair<Leg, int>> legs;
-  for (const Leg& leg : {maker, taker}) {
-    pay_funding(leg.account, market);
-    legs.emplace_back(leg, get_holding(leg.account, market).size.sign());
-  }
-  for (const auto& [leg, old_sign] : legs) book_fill(leg, market, price, size);
-  for (const auto& [leg, old_sign] : legs) {
-    if (old_sign != 0 && get_holding(leg.account, market).size.sign() != old_sign) finish_position(leg.account, market);
-  }
-}
-
-void Model::finish_position(AccountIndex account, MarketId market) {
-  cancel_where(account, CancelReason::reduce_only,
-               [&](const PlaceOrder& order) { return order.market == market && order.reduce_only; });
-  traders_[account].groups_in_liquidation.erase(market);
-  const Group group = get_group(account, market);
-  Integer& balance = group ? traders_[account].holdings[market].margin : traders_[account].cash;
-  if (balance >= 0 || !list_markets(account, group).empty()) return;
-  write_off(account, market, balance, -balance);
+  bool can_fill = depth >= order.size.value;
+  if (can_fill) std::tie(can_fill, step_count) = simulate_match(account, order, step_limit);
+  if (can_fill) return std::nullopt;
+  charge_steps(account, std::min(step_count, step_limit), /*is_check=*/true);
+  return step_count > step_limit ? TradingRefusal::work_limit : TradingRefusal::fill_or_kill_unfilled;
 }
 
 }  // namespace tuvalo::reference

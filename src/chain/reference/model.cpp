@@ -6,14 +6,19 @@ namespace tuvalo::reference {
 using namespace protocol;
 
 Model::Model(const std::vector<MarketParameters>& markets, uint32_t account_count, Bug bug)
-    : bug_(bug), traders_(account_count, {.holdings = std::vector<Holding>(markets.size())}) {
-  for (const MarketParameters& parameters : markets) listings_.push_back({parameters});
+    : bug_(bug), traders_(account_count) {
+  for (const MarketParameters& parameters : markets) add_market(parameters);
 }
 
 void Model::begin_block(uint64_t height, uint64_t time_ms) {
   height_ = height;
   time_ms_ = time_ms;
   has_found_bankrupt_positions_ = false;
+  ++block_count_;
+  steps_ = {};
+  bulk_cancels_left_ = 8'192;
+  invalidate_valuations();
+  erase_empty_holdings();
   expire_recent_marks();
   expire_blocked_ids();
   fire_switches();
@@ -33,6 +38,7 @@ void Model::end_block() {
     find_bankrupt_positions();
     run_triggers();
   }
+  finish_deferred_cancels();
   trim_unbacked_state();
   previous_block_time_ms_ = time_ms_;
 }

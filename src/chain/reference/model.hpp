@@ -1,105 +1,25 @@
-// The rules of docs/trading-rules.md, written for clarity, as the reference for the exchange's property test. It shares
-// no logic with the engine: it recomputes each margin from the positions and orders, in unbounded integers. It has no
-// limits on work, and only those on counts that collateral sets. Each topic has its own source file.
+// The rules of docs/trading-rules.md, written for clarity. The exchange's property test and the audit compare the
+// engine with it, so it shares no logic with the engine, and computes in unbounded integers. Each topic has its own
+// source file.
+//
+// It lacks the bounds on the chain-wide tables of orders, and remembers every client order id.
 #pragma once
 
+#include <algorithm>
 #include <functional>
-#include <map>
 #include <numeric>
-#include <set>
 
-#include "protocol/trading.hpp"
-#include "reference/arithmetic.hpp"
+#include "reference/state.hpp"
 
 namespace tuvalo::reference {
 
-using AccountIndex = uint32_t;
-using protocol::CancelReason;
-using protocol::ClientOrderId;
-using protocol::MarketId;
-using protocol::PlaceOrder;
-using protocol::TradingRefusal;
-using Refusal = std::optional<TradingRefusal>;
-// A margin group: one isolated market, or nothing for the cross positions.
-using Group = std::optional<MarketId>;
-
-// A fault planted on purpose, to show that the comparison would notice one.
-TUVALO_NAMED_ENUM(Bug, none, newest_order_first, larger_modify_keeps_priority, fee_rounds_down, no_instant_loss,
-                  no_maker_margin_check, no_reduce_only_cap, no_tier_deduction, funding_charges_halts,
-                  best_account_liquidated_first, no_insurance_budget, deleverage_below_zero, no_id_blocking)
-
-struct AccountEvent {
-  AccountIndex account = 0;
-  protocol::TradingEvent event;
-};
-
-struct Holding {
-  Integer size, entry_notional, margin, funding_index;
-  int leverage = 0;
-  bool is_isolated = false;
-};
-
-struct Trader {
-  Integer cash;
-  std::vector<Holding> holdings;
-  std::set<ClientOrderId> used_ids;
-  std::map<ClientOrderId, uint64_t> blocked_at_height;
-  std::map<std::optional<MarketId>, uint64_t> dead_man_deadlines_ms;
-  std::map<std::optional<MarketId>, uint64_t> switch_fired_at_height;
-  std::set<Group> groups_in_liquidation;
-};
-
-struct OpenOrder {
-  AccountIndex owner = 0;
-  PlaceOrder order;
-  int64_t filled = 0;
-};
-
-struct Listing {
-  protocol::MarketParameters parameters;
-  int64_t mark = 0;
-  uint64_t mark_time_ms = 0;
-  protocol::MarketState state = protocol::MarketState::trading;
-  std::multimap<uint64_t, int64_t> replaced_marks;  // By the height that replaced them.
-  std::array<std::set<int64_t>, 2> daily_marks;
-  Integer funding_index, drawn;
-  std::vector<Integer> premiums;
-  std::optional<uint64_t> correction_height;  // Of the first report after a pause.
-  bool awaits_report = false;                 // Since the end of a pause.
-  bool reserves_profit = false;
-  int64_t announced_price = 0;
-  std::map<AccountIndex, Integer> losses_in_pause;
-  std::multimap<int, std::pair<Integer, Integer>> bankrupt_positions;      // Lots and deficit per lot, by their sign.
-  std::map<int, std::pair<uint64_t, std::vector<AccountIndex>>> rankings;  // By the sign of the positions.
-};
-
-struct Leg {
-  AccountIndex account = 0;
-  std::optional<ClientOrderId> id;
-  protocol::FillType type = protocol::FillType::maker;
-  int sign = 1;
-  Integer fee;
-  int64_t remaining = 0;
-};
-
-inline int to_sign(protocol::Side side) { return side == protocol::Side::buy ? 1 : -1; }
-inline int get_direction(const PlaceOrder& order) {
-  return to_sign(order.side) * (order.trigger == protocol::TriggerType::stop ? 1 : -1);
-}
-inline bool can_rest(const PlaceOrder& order) {
-  return order.type == protocol::OrderType::limit && order.time_in_force != protocol::TimeInForce::ioc &&
-         order.time_in_force != protocol::TimeInForce::fok;
-}
-inline protocol::Money to_money(const Integer& value) {
-  return protocol::Money(static_cast<int64_t>(std::clamp<Integer>(value, -INT64_MAX, INT64_MAX)));
-}
-
 class Model {
  public:
-  Model(const std::vector<protocol::MarketParameters>& markets, uint32_t account_count, Bug bug);
+  Model(const std::vector<protocol::MarketParameters>& markets, uint32_t account_count, Bug bug = Bug::none);
 
   void begin_block(uint64_t height, uint64_t time_ms);
   void end_block();
+  void add_market(const protocol::MarketParameters& parameters);
   void update_market(MarketId market, const protocol::MarketParameters& parameters);
   bool set_market_state(MarketId market, protocol::MarketState state, int64_t price);
   Refusal set_oracle_price(MarketId market, int64_t price);
@@ -109,27 +29,72 @@ class Model {
 
   // Without positions.
   protocol::AccountView get_view(AccountIndex account) const;
-  const Holding& get_holding(AccountIndex account, MarketId market) const { return traders_[account].holdings[market]; }
+  const Holding& get_holding(AccountIndex account, MarketId market) const;
+  Integer get_balance(AccountIndex account) const;
+  // Whether the rules allow the refusal `client_order_id_too_old`, which the model never returns.
+  bool may_be_too_old(AccountIndex account, ClientOrderId id) const;
+  size_t get_market_count() const { return listings_.size(); }
+  Integer get_net_deposits() const { return net_deposits_; }
   Integer get_fees() const { return fees_; }
   Integer get_bad_debt() const { return bad_debt_; }
 
+  // Outputs, which the caller clears.
   std::vector<AccountEvent> events;
+  std::vector<std::pair<MarketId, int64_t>> funding_rates_ppb;
 
  private:
+  // Restores the cash and the holding in one market of each saved account when it goes out of scope.
+  class Trial {
+   public:
+    Trial(Model& model, MarketId market) : model_(model), market_(market) {}
+    Trial(const Trial&) = delete;
+    Trial& operator=(const Trial&) = delete;
+    ~Trial();
+
+    // Call it before the account changes.
+    void save_account(AccountIndex account);
+
+   private:
+    Model& model_;
+    MarketId market_;
+    std::vector<std::tuple<AccountIndex, Integer, Holding>> saved_;
+  };
+
+  // holdings.cpp
+  void set_holding(AccountIndex account, MarketId market, Holding holding);
+  void erase_empty_holdings();
+  Valuation value_holding(AccountIndex account, MarketId market) const;
+  const Valuation& get_valuation(AccountIndex account) const;
+  // Call it after any change of the time or of a listing that value_holding() reads.
+  void invalidate_valuations() { ++valuation_epoch_; }
+
+  // books.cpp
+  const OpenOrder* find_order(AccountIndex account, ClientOrderId id) const;
+  OrderQueue& get_queue(const PlaceOrder& order);
+  void add_open_lots(AccountIndex account, const PlaceOrder& order, int64_t lots);
+  void insert_order(AccountIndex account, const PlaceOrder& order, int64_t filled = 0,
+                    std::optional<int64_t> sequence = std::nullopt);
+  void reduce_order(AccountIndex account, ClientOrderId id, int64_t lots, int64_t filled_lots);
+  OpenOrder erase_order(AccountIndex account, ClientOrderId id);
+  void cancel_order(AccountIndex account, ClientOrderId id, CancelReason reason);
+  int64_t cancel_where(AccountIndex account, CancelReason reason,
+                       const std::function<bool(const PlaceOrder&)>& predicate);
+  int64_t defer_cancels(AccountIndex account, CancelReason reason, std::vector<OpenOrder> orders);
+  bool finish_trigger_cancel(AccountIndex account, ClientOrderId id);
+  void finish_deferred_cancels();
+  bool has_resting_order(AccountIndex account, MarketId market) const;
+  int64_t count_orders(AccountIndex account, bool counts_triggers) const;
+
   // orders.cpp
-  OpenOrder* find_order(AccountIndex account, ClientOrderId id);
-  void erase_order(AccountIndex account, ClientOrderId id);
-  void cancel_where(AccountIndex account, CancelReason reason, const std::function<bool(const PlaceOrder&)>& predicate);
-  int64_t count_orders(AccountIndex account, bool is_trigger) const;
-  Integer get_open_lots(AccountIndex account, MarketId market, int sign) const;
   Refusal check_fields(const PlaceOrder& order) const;
   bool is_closing(AccountIndex account, const PlaceOrder& order) const;
   Refusal check_market(AccountIndex account, const PlaceOrder& order) const;
   int64_t get_limit_price(const PlaceOrder& order) const;
   bool must_wait(const PlaceOrder& order) const;
   Refusal check_margin(AccountIndex account, const PlaceOrder& order) const;
-  Refusal enter(AccountIndex account, PlaceOrder order, int64_t filled,
-                const std::optional<protocol::TradingEvent>& event);
+  Refusal check_entry(AccountIndex account, const PlaceOrder& order);
+  PlaceOrder to_limit_order(const PlaceOrder& order) const;
+  void enter(AccountIndex account, PlaceOrder order, int64_t filled);
   Refusal enter_new(AccountIndex account, const PlaceOrder& order, const std::optional<protocol::TradingEvent>& event);
   Refusal act(AccountIndex account, const PlaceOrder& action);
   Refusal act(AccountIndex account, const protocol::CancelOrder& action);
@@ -138,9 +103,19 @@ class Model {
   Refusal act(AccountIndex account, const protocol::CancelAll& action);
 
   // matching.cpp
-  std::optional<OpenOrder> find_best(MarketId market, int sign, int64_t limit) const;
-  std::optional<CancelReason> match(AccountIndex account, PlaceOrder& order, std::optional<int64_t> bankruptcy_price);
-  bool would_allow_fill(const Leg& leg, MarketId market, int64_t price, int64_t size, bool is_resting) const;
+  const OpenOrder* find_best(MarketId market, int sign, int64_t limit) const;
+  Step plan_step(AccountIndex account, const PlaceOrder& order, const OpenOrder& resting,
+                 std::optional<int64_t> bankruptcy_price);
+  Leg make_maker_leg(const OpenOrder& resting, int64_t size) const;
+  std::optional<CancelReason> match(AccountIndex account, PlaceOrder& order, std::optional<int64_t> bankruptcy_price,
+                                    int64_t& steps_left);
+  std::pair<bool, int64_t> simulate_match(AccountIndex account, PlaceOrder order, int64_t step_limit);
+  Refusal check_fill_or_kill(AccountIndex account, const PlaceOrder& order);
+
+  // fills.cpp
+  Integer get_fee(MarketId market, int64_t price, int64_t size, uint32_t ppm) const;
+  protocol::FillEvent apply_fill(const Leg& leg, MarketId market, int64_t price, int64_t size);
+  bool would_allow_fill(const Leg& leg, const PlaceOrder& order, int64_t price, int64_t size);
   void book_fill(const Leg& leg, MarketId market, int64_t price, int64_t size);
   void execute_trade(const Leg& maker, const Leg& taker, MarketId market, int64_t price, int64_t size);
   void finish_position(AccountIndex account, MarketId market);
@@ -150,7 +125,7 @@ class Model {
   Integer get_notional(AccountIndex account, MarketId market) const;
   Integer get_initial(AccountIndex account, MarketId market, const Integer& lots) const;
   Integer get_initial(AccountIndex account, Group group) const;
-  Integer get_exposure(AccountIndex account, MarketId market) const;
+  Integer get_profit(AccountIndex account, MarketId market) const;
   Integer get_position_maintenance(AccountIndex account, MarketId market) const;
   Group get_group(AccountIndex account, MarketId market) const;
   std::vector<Group> list_groups(AccountIndex account) const;
@@ -167,6 +142,7 @@ class Model {
   // marks.cpp
   bool is_fresh(MarketId market) const;
   int64_t get_band_limit(MarketId market, int sign) const;
+  Refusal check_mark(MarketId market, int64_t price) const;
   void expire_recent_marks();
   void close_settled_market(MarketId market);
   bool is_corrected(MarketId market) const;
@@ -192,7 +168,7 @@ class Model {
   Integer get_available_fund(MarketId market) const;
   void receive_income(Integer& balance, const Integer& amount);
   void move_fund(MarketId market, const Integer& amount);
-  void write_off(AccountIndex account, MarketId market, Integer& balance, const Integer& amount);
+  void write_off(AccountIndex account, MarketId market, const Integer& amount);
   void write_off_unexplained(AccountIndex account, MarketId market, const Integer& older_loss);
 
   // reserves.cpp
@@ -212,20 +188,24 @@ class Model {
 
   // funding.cpp
   Integer get_owed_funding(AccountIndex account, MarketId market) const;
+  void deduct_funding(AccountIndex account, MarketId market);
   void pay_funding(AccountIndex account, MarketId market);
-  Integer get_impact_excess(MarketId market, int sign, Integer lots) const;
+  Integer get_impact_excess(MarketId market, int sign, Integer lots);
   void run_funding();
 
   // triggers.cpp
   Refusal add_trigger(AccountIndex account, const PlaceOrder& order);
   bool is_due(const PlaceOrder& order) const;
-  void fire_trigger(const OpenOrder& open);
+  void fire_trigger(AccountIndex account, ClientOrderId id);
+  int64_t fire_market_triggers(MarketId market, int64_t max_count);
   void run_triggers();
   void run_account_triggers(AccountIndex account);
 
   // switches.cpp
   Refusal act(AccountIndex account, const protocol::SetDeadManSwitch& action);
   bool has_switch_fired(AccountIndex account, const PlaceOrder& order) const;
+  bool has_switch_expired(AccountIndex account, const PlaceOrder& order) const;
+  int64_t cancel_covered_orders(AccountIndex account, std::optional<MarketId> market);
   void fire_switches();
 
   // ids.cpp
@@ -237,17 +217,31 @@ class Model {
   // budgets.cpp
   Integer get_collateral(AccountIndex account) const;
   bool can_add_entry(AccountIndex account, int64_t entry_count) const;
+  int64_t count_own_steps(AccountIndex account) const;
+  int64_t get_step_limit(AccountIndex account, bool is_check) const;
+  void charge_steps(AccountIndex account, int64_t step_count, bool is_check);
+  void cancel_orders_above(AccountIndex account, const Integer& max_count);
+  void reset_idle_settings(AccountIndex account);
   void trim_unbacked_state();
 
   Bug bug_;
   bool has_found_bankrupt_positions_ = false;  // At the current marks, in this block.
   std::map<AccountIndex, Integer> liquidation_priorities_;
+  uint64_t block_count_ = 0;
   uint64_t height_ = 0;
   uint64_t time_ms_ = 0;
   uint64_t previous_block_time_ms_ = 0;
   std::vector<Listing> listings_;
   std::vector<Trader> traders_;
-  std::vector<OpenOrder> orders_;  // Resting and trigger orders, oldest first.
+  uint64_t valuation_epoch_ = 1;
+  std::vector<std::pair<AccountIndex, MarketId>> emptied_holdings_;
+  int64_t next_sequence_ = 0;
+  std::map<AccountIndex, DeferredCancels> deferred_cancels_;
+  AccountIndex next_deferred_account_ = 0;
+  int64_t bulk_cancels_left_ = 0;                                                       // In this block.
+  StepCounts steps_;                                                                    // In this phase of the block.
+  std::set<std::tuple<uint64_t, AccountIndex, std::optional<MarketId>>> switch_queue_;  // By deadline.
+  std::deque<std::tuple<uint64_t, AccountIndex, ClientOrderId>> blocked_id_queue_;      // By height.
   Integer net_deposits_, fund_, fees_, bad_debt_, funding_dust_;
 };
 

@@ -5,47 +5,6 @@ namespace tuvalo::reference {
 
 using namespace protocol;
 
-OpenOrder* Model::find_order(AccountIndex account, ClientOrderId id) {
-  for (OpenOrder& open : orders_) {
-    if (open.owner == account && open.order.client_order_id == id) return &open;
-  }
-  return nullptr;
-}
-
-void Model::erase_order(AccountIndex account, ClientOrderId id) {
-  orders_.erase(orders_.begin() + (find_order(account, id) - orders_.data()));
-}
-
-void Model::cancel_where(AccountIndex account, CancelReason reason,
-                         const std::function<bool(const PlaceOrder&)>& predicate) {
-  std::map<std::pair<bool, ClientOrderId>, PlaceOrder> selected;
-  for (const auto& [owner, order, filled] : orders_) {
-    if (owner == account && predicate(order))
-      selected[{order.trigger != TriggerType::none, order.client_order_id}] = order;
-  }
-  for (const auto& [key, order] : selected) {
-    events.push_back({account, OrderCancelledEvent{order.client_order_id, order.market, reason, order.size}});
-    erase_order(account, order.client_order_id);
-  }
-}
-
-int64_t Model::count_orders(AccountIndex account, bool is_trigger) const {
-  return std::ranges::count_if(orders_, [&](const OpenOrder& open) {
-    return open.owner == account && (open.order.trigger != TriggerType::none) == is_trigger;
-  });
-}
-
-Integer Model::get_open_lots(AccountIndex account, MarketId market, int sign) const {
-  Integer lots;
-  for (const auto& [owner, order, filled] : orders_) {
-    if (owner == account && order.market == market && to_sign(order.side) == sign && !order.reduce_only &&
-        order.trigger == TriggerType::none) {
-      lots += order.size.value;
-    }
-  }
-  return lots;
-}
-
 Refusal Model::check_fields(const PlaceOrder& order) const {
   const auto check_price = [&](Price price) -> Refusal {
     if (price.value <= 0) return TradingRefusal::invalid_price;
@@ -69,7 +28,7 @@ bool Model::is_closing(AccountIndex account, const PlaceOrder& order) const {
   const Integer opposing = -sign * get_holding(account, order.market).size;
   if (order.reduce_only) return opposing > 0;
   return order.trigger == TriggerType::none &&
-         get_open_lots(account, order.market, sign) + order.size.value <= opposing;
+         get_holding(account, order.market).open_lots[sign] + order.size.value <= opposing;
 }
 
 Refusal Model::check_market(AccountIndex account, const PlaceOrder& order) const {
@@ -92,7 +51,7 @@ int64_t Model::get_limit_price(const PlaceOrder& order) const {
 
 bool Model::must_wait(const PlaceOrder& order) const {
   return is_suspended(order.market) && order.time_in_force != TimeInForce::post_only &&
-         find_best(order.market, to_sign(order.side), get_limit_price(order));
+         find_best(order.market, to_sign(order.side), get_limit_price(order)) != nullptr;
 }
 
 Refusal Model::check_margin(AccountIndex account, const PlaceOrder& order) const {
@@ -104,62 +63,71 @@ Refusal Model::check_margin(AccountIndex account, const PlaceOrder& order) const
 
   const Integer notional = get_value(market, order.price.value, order.size.value);
   if (notional < listing.parameters.min_notional.value) return TradingRefusal::below_min_notional;
-  Model after = *this;
-  after.orders_.push_back({account, order});
-  const Integer exposure = after.get_exposure(account, market);
+  Holding after = get_holding(account, market);
+  const Integer old_initial = get_initial(account, market, after.get_exposure());
+  after.open_lots[sign] += order.size.value;
+  const Integer exposure = after.get_exposure();
   if (exposure > raise_two(40) || get_value(market, listing.mark, exposure) > raise_two(56))
     return TradingRefusal::overflow;
   Integer loss = std::max<Integer>(get_value(market, sign * (order.price.value - listing.mark), order.size.value), 0);
   if (bug_ == Bug::no_instant_loss) loss = 0;
   const Integer fee = round_up(notional * listing.parameters.taker_fee_ppm, 1'000'000);
-  if (get_usable_equity(account, Group()) - loss - fee < after.get_initial(account, Group()))
-    return TradingRefusal::insufficient_margin;
-  if (get_usable_equity(account, Group()) - loss - fee <
-      after.get_initial(account, Group()) + get_unpriced_notional(account))
-    return TradingRefusal::stale_oracle;
-  return std::nullopt;
+  const Integer initial = get_initial(account, Group()) - old_initial + get_initial(account, market, exposure);
+  const Integer spare = get_usable_equity(account, Group()) - loss - fee - initial;
+  if (spare < 0) return TradingRefusal::insufficient_margin;
+  return spare < get_unpriced_notional(account) ? TradingRefusal::stale_oracle : Refusal();
 }
 
-Refusal Model::enter(AccountIndex account, PlaceOrder order, int64_t filled, const std::optional<TradingEvent>& event) {
+PlaceOrder Model::to_limit_order(const PlaceOrder& order) const {
+  const bool is_immediate = order.type == OrderType::market && order.time_in_force != TimeInForce::fok;
+  return {order.client_order_id,
+          order.market,
+          order.side,
+          Price(get_limit_price(order)),
+          order.size,
+          is_immediate ? TimeInForce::ioc : order.time_in_force,
+          order.reduce_only};
+}
+
+// Requires a limit order without a trigger.
+Refusal Model::check_entry(AccountIndex account, const PlaceOrder& order) {
   const MarketId market = order.market;
   const int sign = to_sign(order.side);
-  order.trigger = TriggerType::none;
   if (const Refusal refusal = check_market(account, order)) return refusal;
-  const int64_t band_limit = get_band_limit(market, sign);
-  if (order.type == OrderType::market) {
-    order.price.value = get_limit_price(order);
-    if (order.time_in_force != TimeInForce::fok) order.time_in_force = TimeInForce::ioc;
-  }
-  order = {order.client_order_id, market, order.side, order.price, order.size, order.time_in_force, order.reduce_only};
-  if (sign * order.price.value > sign * band_limit) return TradingRefusal::outside_price_band;
+  if (sign * order.price.value > sign * get_band_limit(market, sign)) return TradingRefusal::outside_price_band;
   if (get_value(market, order.price.value, order.size.value) > raise_two(56)) return TradingRefusal::overflow;
   if (const Refusal refusal = check_margin(account, order)) return refusal;
-  if (order.time_in_force == TimeInForce::post_only && find_best(market, sign, order.price.value)) {
+  if (order.time_in_force == TimeInForce::post_only && find_best(market, sign, order.price.value) != nullptr)
     return TradingRefusal::post_only_would_cross;
-  }
+  return order.time_in_force == TimeInForce::fok ? check_fill_or_kill(account, order) : std::nullopt;
+}
 
-  const Model before = *this;
-  if (event) events.push_back({account, *event});
-  filled += order.size.value;
-  std::optional<CancelReason> reason = match(account, order, std::nullopt);
-  if (order.size.value == 0) return std::nullopt;
-  if (order.time_in_force == TimeInForce::fok) {
-    *this = before;
-    return TradingRefusal::fill_or_kill_unfilled;
-  }
-  if (!reason && order.time_in_force == TimeInForce::ioc) reason = CancelReason::immediate_or_cancel;
+// Requires that check_entry() accepts `order`. `filled` is what it traded before a modify.
+void Model::enter(AccountIndex account, PlaceOrder order, int64_t filled) {
+  const int64_t size = order.size.value;
+  const int64_t step_limit = get_step_limit(account, /*is_check=*/false);
+  int64_t steps_left = step_limit;
+  std::optional<CancelReason> reason = match(account, order, std::nullopt, steps_left);
+  charge_steps(account, step_limit - steps_left, /*is_check=*/false);
+  if (order.size.value == 0) return;
+  if (!reason && !can_rest(order)) reason = CancelReason::immediate_or_cancel;
   if (reason) {
-    events.push_back({account, OrderCancelledEvent{order.client_order_id, market, *reason, order.size}});
+    events.push_back({account, OrderCancelledEvent{order.client_order_id, order.market, *reason, order.size}});
   } else {
-    orders_.push_back({account, order, filled - order.size.value});
+    insert_order(account, order, filled + size - order.size.value);
   }
-  return std::nullopt;
 }
 
 Refusal Model::enter_new(AccountIndex account, const PlaceOrder& order, const std::optional<TradingEvent>& event) {
-  if (can_rest(order) && !can_add_entry(account, count_orders(account, false)))
-    return TradingRefusal::insufficient_collateral;
-  return enter(account, order, 0, event);
+  if (can_rest(order)) {
+    if (count_orders(account, false) >= 131'072) return TradingRefusal::too_many_orders;
+    if (!can_add_entry(account, count_orders(account, false))) return TradingRefusal::insufficient_collateral;
+  }
+  const PlaceOrder limit_order = to_limit_order(order);
+  if (const Refusal refusal = check_entry(account, limit_order)) return refusal;
+  if (event) events.push_back({account, *event});
+  enter(account, limit_order, 0);
+  return std::nullopt;
 }
 
 Refusal Model::act(AccountIndex account, const PlaceOrder& action) {
@@ -174,6 +142,7 @@ Refusal Model::act(AccountIndex account, const PlaceOrder& action) {
     return refusal;
   }
   use_id(account, id);
+  ++bulk_cancels_left_;
   return std::nullopt;
 }
 
@@ -182,36 +151,40 @@ Refusal Model::act(AccountIndex account, const CancelOrder& action) {
   block_unused_id(account, id);
   const OpenOrder* open = find_order(account, id);
   if (open == nullptr || open->order.market != action.market) return TradingRefusal::unknown_order;
-  cancel_where(account, CancelReason::requested, [&](const PlaceOrder& order) { return order.client_order_id == id; });
+  cancel_order(account, id, CancelReason::requested);
   return std::nullopt;
 }
 
 Refusal Model::act(AccountIndex account, const ModifyOrder& action) {
-  OpenOrder* open = find_order(account, action.client_order_id);
-  if (open == nullptr || open->order.market != action.market || open->order.trigger != TriggerType::none)
+  const ClientOrderId id = action.client_order_id;
+  const OpenOrder* open = find_order(account, id);
+  if (open == nullptr || open->order.market != action.market || is_trigger(open->order))
     return TradingRefusal::unknown_order;
-  OpenOrder changed = *open;
-  changed.order.price = action.price;
-  changed.order.size = action.size;
-  if (const Refusal refusal = check_fields(changed.order)) return refusal;
-  const OrderModifiedEvent event{action.client_order_id, action.market, action.price, action.size};
-  const bool has_same_price = action.price == open->order.price;
-  if (has_same_price && action.size < open->order.size) {
-    *open = changed;
+  const OpenOrder old = *open;
+  PlaceOrder order = old.order;
+  order.price = action.price;
+  order.size = action.size;
+  if (const Refusal refusal = check_fields(order)) return refusal;
+  const OrderModifiedEvent event{id, action.market, action.price, action.size};
+  if (order.price == old.order.price && order.size < old.order.size) {
+    reduce_order(account, id, old.order.size.value - order.size.value, 0);
     events.push_back({account, event});
     return std::nullopt;
   }
-  if (must_wait(changed.order)) return TradingRefusal::liquidation_pending;
-  const Model before = *this;
-  const ptrdiff_t old_index = open - orders_.data();
-  erase_order(account, action.client_order_id);
-  const Refusal refusal = enter(account, changed.order, changed.filled, event);
-  if (refusal) {
-    *this = before;
-  } else if (has_same_price && bug_ == Bug::larger_modify_keeps_priority) {
-    std::rotate(orders_.begin() + old_index, orders_.end() - 1, orders_.end());
+  if (has_switch_fired(account, order)) return TradingRefusal::dead_man_switch_fired;
+  if (must_wait(order)) return TradingRefusal::liquidation_pending;
+  erase_order(account, id);
+  if (const Refusal refusal = check_entry(account, order)) {
+    insert_order(account, old.order, old.filled, old.sequence);
+    return refusal;
   }
-  return refusal;
+  events.push_back({account, event});
+  if (order.price == old.order.price && bug_ == Bug::larger_modify_keeps_priority) {
+    insert_order(account, order, old.filled, old.sequence);
+  } else {
+    enter(account, order, old.filled);
+  }
+  return std::nullopt;
 }
 
 Refusal Model::act(AccountIndex account, const AmendOrder& action) {
@@ -222,8 +195,7 @@ Refusal Model::act(AccountIndex account, const AmendOrder& action) {
   const int64_t total = action.total_size.value_or(open->order.size + open->filled).value;
   if (total <= 0) return TradingRefusal::invalid_size;
   if (total <= open->filled) {
-    cancel_where(account, CancelReason::total_size_filled,
-                 [&](const PlaceOrder& order) { return order.client_order_id == id; });
+    cancel_order(account, id, CancelReason::total_size_filled);
     return std::nullopt;
   }
   const ModifyOrder modify{id, action.market, action.price.value_or(open->order.price), Size(total - open->filled)};

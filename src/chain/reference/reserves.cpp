@@ -37,18 +37,10 @@ Integer Model::get_reserve(AccountIndex account, MarketId market) const {
 }
 
 Integer Model::get_usable_equity(AccountIndex account, Group group) const {
-  Integer equity = get_equity(account, group);
-  for (const MarketId market : list_markets(account, group)) equity -= get_reserve(account, market);
-  return equity;
+  return get_equity(account, group) - (group ? get_reserve(account, *group) : get_valuation(account).reserve);
 }
 
-Integer Model::get_unpriced_notional(AccountIndex account) const {
-  Integer notional;
-  for (const MarketId market : list_markets(account, Group())) {
-    if (!is_fresh(market)) notional += get_notional(account, market);
-  }
-  return notional;
-}
+Integer Model::get_unpriced_notional(AccountIndex account) const { return get_valuation(account).unpriced_notional; }
 
 std::pair<Integer, TradingRefusal> Model::get_free_equity(AccountIndex account, Group group) const {
   Integer notional;
@@ -84,8 +76,10 @@ void Model::find_bankrupt_positions() {
     listings_[market].bankrupt_positions.clear();
     listings_[market].reserves_profit =
         listings_[market].state == MarketState::paused || listings_[market].awaits_report;
-    for (AccountIndex account = 0; account < traders_.size(); ++account) {
-      const Integer& size = get_holding(account, market).size;
+  }
+  for (AccountIndex account = 0; account < traders_.size(); ++account) {
+    for (const auto& [market, holding] : traders_[account].holdings) {
+      const Integer& size = holding.size;
       if (size == 0 || get_equity(account, get_group(account, market)) >= 0) continue;
       const Integer deficit =
           get_value(market, get_bankruptcy_price(account, market) - listings_[market].mark, size.sign());
@@ -93,6 +87,7 @@ void Model::find_bankrupt_positions() {
     }
   }
   add_hedges();
+  invalidate_valuations();
 }
 
 Integer Model::get_recoverable_loss(AccountIndex account, MarketId market) const {

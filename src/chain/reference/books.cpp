@@ -1,0 +1,147 @@
+// Storing and cancelling resting and trigger orders.
+#include "reference/model.hpp"
+
+namespace tuvalo::reference {
+
+using namespace protocol;
+
+namespace {
+
+OrderQueue::key_type get_priority(const OpenOrder& open) {
+  const PlaceOrder& order = open.order;
+  return {
+      is_trigger(order) ? get_direction(order) * order.trigger_price.value : -to_sign(order.side) * order.price.value,
+      open.sequence};
+}
+
+OrderCancelledEvent make_cancel_event(const PlaceOrder& order, CancelReason reason) {
+  return {order.client_order_id, order.market, reason, order.size};
+}
+
+}  // namespace
+
+const OpenOrder* Model::find_order(AccountIndex account, ClientOrderId id) const {
+  for (const auto* orders : {&traders_[account].resting_orders, &traders_[account].triggers}) {
+    if (const auto entry = orders->find(id); entry != orders->end()) return &entry->second;
+  }
+  return nullptr;
+}
+
+OrderQueue& Model::get_queue(const PlaceOrder& order) {
+  Listing& listing = listings_[order.market];
+  return is_trigger(order) ? listing.triggers[get_direction(order)] : listing.books[to_sign(order.side)];
+}
+
+void Model::add_open_lots(AccountIndex account, const PlaceOrder& order, int64_t lots) {
+  if (order.reduce_only || is_trigger(order)) return;
+  Holding holding = get_holding(account, order.market);
+  holding.open_lots[to_sign(order.side)] += lots;
+  set_holding(account, order.market, std::move(holding));
+}
+
+void Model::insert_order(AccountIndex account, const PlaceOrder& order, int64_t filled,
+                         std::optional<int64_t> sequence) {
+  next_sequence_ += bug_ == Bug::newest_order_first ? -1 : 1;
+  const OpenOrder open{account, order, filled, sequence.value_or(next_sequence_)};
+  (is_trigger(order) ? traders_[account].triggers : traders_[account].resting_orders)
+      .emplace(order.client_order_id, open);
+  get_queue(order).emplace(get_priority(open), std::pair(account, order.client_order_id));
+  add_open_lots(account, order, order.size.value);
+}
+
+// Lowers a resting order's remaining size by `lots`, of which `filled_lots` have traded.
+void Model::reduce_order(AccountIndex account, ClientOrderId id, int64_t lots, int64_t filled_lots) {
+  OpenOrder& open = traders_[account].resting_orders.at(id);
+  add_open_lots(account, open.order, -lots);
+  open.order.size.value -= lots;
+  open.filled += filled_lots;
+  if (open.order.size.value == 0) erase_order(account, id);
+}
+
+OpenOrder Model::erase_order(AccountIndex account, ClientOrderId id) {
+  const OpenOrder open = *find_order(account, id);
+  (is_trigger(open.order) ? traders_[account].triggers : traders_[account].resting_orders).erase(id);
+  get_queue(open.order).erase(get_priority(open));
+  add_open_lots(account, open.order, -open.order.size.value);
+  return open;
+}
+
+void Model::cancel_order(AccountIndex account, ClientOrderId id, CancelReason reason) {
+  events.push_back({account, make_cancel_event(erase_order(account, id).order, reason)});
+}
+
+// A bulk cancel: resting orders, then trigger orders, each by id. Returns its work.
+int64_t Model::cancel_where(AccountIndex account, CancelReason reason,
+                            const std::function<bool(const PlaceOrder&)>& predicate) {
+  std::vector<OpenOrder> selected;
+  for (const auto* orders : {&traders_[account].resting_orders, &traders_[account].triggers}) {
+    for (const auto& [id, open] : *orders) {
+      if (predicate(open.order)) selected.push_back(open);
+    }
+  }
+  if (std::ssize(selected) > std::max<int64_t>(bulk_cancels_left_, 4))
+    return defer_cancels(account, reason, std::move(selected));
+  bulk_cancels_left_ -= std::ssize(selected);
+  for (const OpenOrder& open : selected) cancel_order(account, open.order.client_order_id, reason);
+  return std::ssize(selected);
+}
+
+// Returns the work: 1 for each trigger order, and for each market's reduce-only and other resting orders.
+int64_t Model::defer_cancels(AccountIndex account, CancelReason reason, std::vector<OpenOrder> orders) {
+  std::ranges::sort(orders, {}, [](const OpenOrder& open) {
+    return std::tuple(open.order.market, !open.order.reduce_only, -open.sequence);
+  });
+  DeferredCancels& deferred = deferred_cancels_[account];
+  std::set<std::pair<MarketId, bool>> lists;
+  int64_t trigger_count = 0;
+  for (const OpenOrder& open : orders) {
+    const ClientOrderId id = open.order.client_order_id;
+    if (is_trigger(open.order)) {
+      traders_[account].triggers.erase(id);
+      deferred.triggers.emplace(id, std::pair(open, reason));
+      ++trigger_count;
+    } else {
+      deferred.resting_orders.push_back(make_cancel_event(erase_order(account, id).order, reason));
+      lists.emplace(open.order.market, open.order.reduce_only);
+    }
+  }
+  return trigger_count + std::ssize(lists);
+}
+
+// Returns false unless `id` is a trigger order whose cancel was deferred.
+bool Model::finish_trigger_cancel(AccountIndex account, ClientOrderId id) {
+  const auto entry = deferred_cancels_.find(account);
+  if (entry == deferred_cancels_.end() || !entry->second.triggers.contains(id)) return false;
+  const auto [open, reason] = entry->second.triggers.extract(id).mapped();
+  get_queue(open.order).erase(get_priority(open));
+  events.push_back({account, make_cancel_event(open.order, reason)});
+  return true;
+}
+
+// The accounts take turns of 16 events.
+void Model::finish_deferred_cancels() {
+  for (int64_t budget = std::max<int64_t>(bulk_cancels_left_, 4'096); budget > 0 && !deferred_cancels_.empty();) {
+    auto entry = deferred_cancels_.lower_bound(next_deferred_account_);
+    if (entry == deferred_cancels_.end()) entry = deferred_cancels_.begin();
+    auto& [account, deferred] = *entry;
+    int64_t count = 0;
+    for (; count < 16 && !deferred.resting_orders.empty(); ++count, deferred.resting_orders.pop_front())
+      events.push_back({account, deferred.resting_orders.front()});
+    for (; count < 16 && !deferred.triggers.empty(); ++count)
+      finish_trigger_cancel(account, deferred.triggers.begin()->first);
+    budget -= count;
+    if (count > 0) next_deferred_account_ = account + 1;
+    if (count < 16) deferred_cancels_.erase(entry);
+  }
+}
+
+bool Model::has_resting_order(AccountIndex account, MarketId market) const {
+  return std::ranges::any_of(traders_[account].resting_orders,
+                             [&](const auto& entry) { return entry.second.order.market == market; });
+}
+
+int64_t Model::count_orders(AccountIndex account, bool counts_triggers) const {
+  return std::ssize(counts_triggers ? traders_[account].triggers : traders_[account].resting_orders);
+}
+
+}  // namespace tuvalo::reference

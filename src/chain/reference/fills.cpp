@@ -1,0 +1,137 @@
+// Checking and booking fills.
+#include "reference/model.hpp"
+
+namespace tuvalo::reference {
+
+using namespace protocol;
+
+Integer Model::get_fee(MarketId market, int64_t price, int64_t size, uint32_t ppm) const {
+  return (bug_ == Bug::fee_rounds_down ? round_down : round_up)(get_value(market, price, size) * ppm, 1'000'000);
+}
+
+// Changes only the account's cash and its holding in `market`, so a Trial undoes it.
+FillEvent Model::apply_fill(const Leg& leg, MarketId market, int64_t price, int64_t size) {
+  deduct_funding(leg.account, market);
+  Integer& cash = traders_[leg.account].cash;
+  Holding holding = get_holding(leg.account, market);
+  const Integer closed = holding.size.sign() == -leg.sign ? std::min<Integer>(abs(holding.size), size) : 0;
+  const auto get_missing_margin = [&] {
+    return std::max<Integer>(get_initial(leg.account, Group(market)) - get_equity(leg.account, market), 0);
+  };
+  const Integer kept_loss = holding.is_isolated && closed == 0 ? get_missing_margin() : 0;
+  Integer profit;
+  if (closed > 0) {
+    const Integer share = holding.size > 0 ? round_up(holding.entry_notional * closed, holding.size)
+                                           : round_down(holding.entry_notional * closed, -holding.size);
+    profit = holding.size.sign() * (get_value(market, price, closed) - share);
+    holding.entry_notional -= share;
+  }
+  holding.entry_notional += get_value(market, price, size - closed);
+  holding.size += leg.sign * size;
+  (holding.is_isolated ? holding.margin : cash) += profit - leg.fee;
+  set_holding(leg.account, market, holding);
+  if (holding.is_isolated) {
+    Integer moved;
+    if (closed < size) moved = std::max<Integer>(get_missing_margin() - kept_loss, 0);
+    if (holding.size == 0 && holding.margin > 0) moved = -holding.margin;
+    holding.margin += moved;
+    cash -= moved;
+    set_holding(leg.account, market, holding);
+  }
+  return {leg.id,
+          market,
+          leg.sign > 0 ? Side::buy : Side::sell,
+          leg.type,
+          Price(price),
+          Size(size),
+          Size(leg.remaining),
+          to_money(profit),
+          to_money(leg.fee),
+          to_money(profit - leg.fee),
+          Size(static_cast<int64_t>(holding.size)),
+          to_money(holding.entry_notional)};
+}
+
+// Whether `order` may trade `size` lots as `leg`. Changes nothing.
+bool Model::would_allow_fill(const Leg& leg, const PlaceOrder& order, int64_t price, int64_t size) {
+  const AccountIndex account = leg.account;
+  const MarketId market = order.market;
+  const Group group = get_group(account, market);
+  const Integer old_size = get_holding(account, market).size;
+  const Integer old_equity = get_equity(account, group);
+  const Integer old_usable_equity = get_usable_equity(account, group);
+  const Integer old_maintenance = get_maintenance(account, group);
+  const auto old_loss = old_equity < 0 ? get_recent_loss(account, market) : std::array<Integer, 4>();
+
+  Trial trial(*this, market);
+  trial.save_account(account);
+  if (leg.type == FillType::maker) add_open_lots(account, order, -size);
+  apply_fill(leg, market, price, size);
+  const Holding& holding = get_holding(account, market);
+  const Integer equity = get_equity(account, group);
+  const Integer usable_equity = get_usable_equity(account, group);
+  const Integer maintenance = get_maintenance(account, group);
+  if (holding.size.sign() == leg.sign) {
+    if (abs(holding.size) > raise_two(40) ||
+        std::max(holding.entry_notional, get_notional(account, market)) > raise_two(56))
+      return false;
+    const Integer cross_spare = get_usable_equity(account, Group()) - get_initial(account, Group());
+    if (const Integer unpriced = get_unpriced_notional(account); unpriced > 0 && cross_spare < unpriced) return false;
+    if (group) {
+      const Integer needed_equity =
+          old_size.sign() == leg.sign
+              ? old_maintenance
+              : get_value(market, listings_[market].mark - price, old_size) + round_up(leg.fee * abs(old_size), size);
+      return old_equity >= needed_equity && usable_equity >= 0 && cross_spare >= 0;
+    }
+  }
+  if (!group && old_equity < 0) {
+    const Integer owed = std::min(-old_equity, std::accumulate(old_loss.begin(), old_loss.end(), Integer()));
+    if ((equity - old_equity) * abs(old_size) < owed * std::min<Integer>(size, abs(old_size))) return false;
+  }
+  const auto allows_change = [&](const Integer& before, const Integer& after) {
+    return after >= get_initial(account, group) ||
+           (maintenance <= old_maintenance && after * old_maintenance >= before * maintenance);
+  };
+  return allows_change(old_equity, equity) &&
+         (old_maintenance - maintenance > std::max<Integer>(old_equity - equity, 0) ||
+          (maintenance < old_maintenance && usable_equity >= maintenance) ||
+          allows_change(old_usable_equity, usable_equity));
+}
+
+void Model::book_fill(const Leg& leg, MarketId market, int64_t price, int64_t size) {
+  const FillEvent fill = apply_fill(leg, market, price, size);
+  if (fill.realized_pnl.value < 0 && get_unpriced_notional(leg.account) > 0) {
+    for (const MarketId other : list_markets(leg.account, get_group(leg.account, market))) {
+      if (listings_[other].state == MarketState::paused)
+        listings_[other].losses_in_pause[leg.account] -= fill.realized_pnl.value;
+    }
+  }
+  if (leg.type == FillType::liquidation) {
+    move_fund(market, leg.fee);
+  } else {
+    receive_income(fees_, leg.fee);
+  }
+  events.push_back({leg.account, fill});
+}
+
+void Model::execute_trade(const Leg& maker, const Leg& taker, MarketId market, int64_t price, int64_t size) {
+  const auto get_sign = [&](const Leg& leg) { return get_holding(leg.account, market).size.sign(); };
+  const std::array legs{std::pair(maker, get_sign(maker)), std::pair(taker, get_sign(taker))};
+  for (const auto& [leg, old_sign] : legs) pay_funding(leg.account, market);
+  for (const auto& [leg, old_sign] : legs) book_fill(leg, market, price, size);
+  for (const auto& [leg, old_sign] : legs) {
+    if (old_sign != 0 && get_sign(leg) != old_sign) finish_position(leg.account, market);
+  }
+}
+
+void Model::finish_position(AccountIndex account, MarketId market) {
+  cancel_where(account, CancelReason::reduce_only,
+               [&](const PlaceOrder& order) { return order.market == market && order.reduce_only; });
+  traders_[account].groups_in_liquidation.erase(market);
+  const Group group = get_group(account, market);
+  const Integer balance = group ? get_holding(account, market).margin : traders_[account].cash;
+  if (balance < 0 && list_markets(account, group).empty()) write_off(account, market, -balance);
+}
+
+}  // namespace tuvalo::reference

@@ -1,0 +1,169 @@
+// The state of the reference model.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <deque>
+#include <map>
+#include <set>
+
+#include "protocol/trading.hpp"
+#include "reference/arithmetic.hpp"
+
+namespace tuvalo::reference {
+
+using AccountIndex = uint32_t;
+using protocol::CancelReason;
+using protocol::ClientOrderId;
+using protocol::MarketId;
+using protocol::PlaceOrder;
+using protocol::TradingRefusal;
+using Refusal = std::optional<TradingRefusal>;
+// A margin group: one isolated market, or nothing for the cross positions.
+using Group = std::optional<MarketId>;
+
+// A fault planted on purpose, to show that the comparison would notice one.
+TUVALO_NAMED_ENUM(Bug, none, newest_order_first, larger_modify_keeps_priority, fee_rounds_down, no_instant_loss,
+                  no_maker_margin_check, no_reduce_only_cap, no_tier_deduction, funding_charges_halts,
+                  best_account_liquidated_first, no_insurance_budget, deleverage_below_zero, no_id_blocking)
+
+struct AccountEvent {
+  AccountIndex account = 0;
+  protocol::TradingEvent event;
+};
+
+// One value for buys, longs or upward triggers (sign 1), and one for the opposite (sign -1).
+template <class Value>
+struct BySign {
+  std::array<Value, 2> values{};
+
+  Value& operator[](int sign) { return values[sign > 0 ? 0 : 1]; }
+  const Value& operator[](int sign) const { return values[sign > 0 ? 0 : 1]; }
+};
+
+// What one account has in one market.
+struct Holding {
+  Integer size, entry_notional, margin, funding_index;
+  BySign<Integer> open_lots;  // Of its resting orders that are not reduce-only.
+  int leverage = 0;
+  bool is_isolated = false;
+
+  // The largest position that its resting orders can lead to.
+  Integer get_exposure() const { return std::max(abs(size + open_lots[1]), abs(size - open_lots[-1])); }
+  bool has_settings() const { return leverage != 0 || is_isolated; }
+  bool is_empty() const {
+    return size == 0 && margin == 0 && open_lots[1] == 0 && open_lots[-1] == 0 && !has_settings();
+  }
+};
+
+// What one holding adds to its account, or the sum over an account's holdings.
+struct Valuation {
+  Integer profit, initial, maintenance, reserve, unpriced_notional;  // Of the cross group.
+  Integer isolated_margin, isolated_collateral;
+  int64_t position_count = 0;
+
+  void add_valuation(const Valuation& other, int sign) {
+    for (const auto field :
+         {&Valuation::profit, &Valuation::initial, &Valuation::maintenance, &Valuation::reserve,
+          &Valuation::unpriced_notional, &Valuation::isolated_margin, &Valuation::isolated_collateral})
+      this->*field += sign * (other.*field);
+    position_count += sign * other.position_count;
+  }
+};
+
+// A resting or trigger order.
+struct OpenOrder {
+  AccountIndex owner = 0;
+  PlaceOrder order;
+  int64_t filled = 0;
+  int64_t sequence = 0;  // Its time priority.
+};
+
+// Orders by (signed price, sequence), so that the first trades or fires first. The values are their owners and ids.
+using OrderQueue = absl::btree_map<std::pair<int64_t, int64_t>, std::pair<AccountIndex, ClientOrderId>>;
+
+struct Trader {
+  Integer cash;
+  // Only Model::set_holding() changes it. An entry's address is stable until the next block begins.
+  std::map<MarketId, Holding> holdings;
+  mutable Valuation valuation;  // A cache, valid while `valuation_epoch` is the model's.
+  mutable uint64_t valuation_epoch = 0;
+  absl::btree_map<ClientOrderId, OpenOrder> resting_orders, triggers;
+  uint64_t step_block = 0;
+  int64_t own_step_count = 0;  // In the block whose Model::block_count_ is `step_block`.
+  std::map<std::optional<MarketId>, uint64_t> dead_man_deadlines_ms;
+  std::map<std::optional<MarketId>, uint64_t> switch_fired_at_height;
+  std::set<Group> groups_in_liquidation;
+
+  absl::btree_map<ClientOrderId, ClientOrderId> used_id_runs;  // From the first id of a run to its last.
+  std::map<ClientOrderId, uint64_t> blocked_at_height;
+  std::array<ClientOrderId, 16> highest_ids{};  // As of each of the last orders with an unhashed id. A ring buffer.
+  uint64_t unhashed_id_count = 0;
+  uint64_t hashed_id_count = 0;
+};
+
+// One account's orders that a bulk cancel has ended, and whose events are still to come.
+struct DeferredCancels {
+  std::deque<protocol::OrderCancelledEvent> resting_orders;
+  std::map<ClientOrderId, std::pair<OpenOrder, CancelReason>> triggers;  // They keep their turn to fire.
+};
+
+// A step is one resting order that a taker visits.
+struct StepCounts {
+  int64_t own = 0;     // Matched from the accounts' own steps.
+  int64_t shared = 0;  // Matched from the block's shared steps.
+  int64_t check = 0;   // Of failed fill-or-kill checks, beyond the accounts' own steps.
+  int64_t total = 0;
+};
+
+struct Listing {
+  protocol::MarketParameters parameters;
+  BySign<OrderQueue> books, triggers;
+  BySign<std::set<AccountIndex>> holders;
+  Integer long_lots;
+  int64_t mark = 0;
+  uint64_t mark_time_ms = 0;
+  protocol::MarketState state = protocol::MarketState::trading;
+  std::multimap<uint64_t, int64_t> replaced_marks;  // By the height that replaced them.
+  std::array<std::set<int64_t>, 2> daily_marks;
+  Integer funding_index, drawn;
+  std::vector<Integer> premiums;
+  std::optional<uint64_t> correction_height;  // Of the first report after a pause.
+  bool awaits_report = false;                 // Since the end of a pause.
+  bool reserves_profit = false;
+  int64_t announced_price = 0;
+  std::map<AccountIndex, Integer> losses_in_pause;
+  std::multimap<int, std::pair<Integer, Integer>> bankrupt_positions;      // Lots and deficit per lot, by their sign.
+  std::map<int, std::pair<uint64_t, std::vector<AccountIndex>>> rankings;  // By the sign of the positions.
+};
+
+struct Leg {
+  AccountIndex account = 0;
+  std::optional<ClientOrderId> id;
+  protocol::FillType type = protocol::FillType::maker;
+  int sign = 1;
+  Integer fee;
+  int64_t remaining = 0;
+};
+
+// What happens when a taker meets a resting order: one of the two ends, or they trade `size` lots.
+struct Step {
+  std::optional<CancelReason> maker_reason, taker_reason;
+  Leg maker, taker;
+  int64_t size = 0;
+};
+
+inline int to_sign(protocol::Side side) { return side == protocol::Side::buy ? 1 : -1; }
+inline int get_direction(const PlaceOrder& order) {
+  return to_sign(order.side) * (order.trigger == protocol::TriggerType::stop ? 1 : -1);
+}
+inline bool is_trigger(const PlaceOrder& order) { return order.trigger != protocol::TriggerType::none; }
+inline bool can_rest(const PlaceOrder& order) {
+  return order.type == protocol::OrderType::limit && order.time_in_force != protocol::TimeInForce::ioc &&
+         order.time_in_force != protocol::TimeInForce::fok;
+}
+inline protocol::Money to_money(const Integer& value) {
+  return protocol::Money(std::max(static_cast<int64_t>(value), -INT64_MAX));
+}
+
+}  // namespace tuvalo::reference
