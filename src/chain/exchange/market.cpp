@@ -66,6 +66,7 @@ Result<> validate_market_parameters(const protocol::MarketParameters& parameters
   TUVALO_TRY(check_range("impact_notional", parameters.impact_notional.value, 1, max_notional));
   TUVALO_TRY(check_range("max_funding_rate_ppm", parameters.max_funding_rate_ppm, 0, max_funding_cap_ppm));
   TUVALO_TRY(check_range("liquidation_slice_notional", parameters.liquidation_slice_notional.value, 1, max_notional));
+  TUVALO_TRY(check_range("max_open_interest", parameters.max_open_interest.value, 0, max_open_notional));
   return check_range("insurance_budget", parameters.insurance_budget.value, 0, max_notional);
 }
 

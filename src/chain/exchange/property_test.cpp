@@ -206,7 +206,7 @@ TEST(Property, EngineAgreesWithModel) {
   }
   // The limits on counts and work are beyond these small states and have tests of their own.
   coverage.insert({"too_many_orders", "work_limit", "client_order_id_too_old", "cancel match_limit",
-                   "cancel insufficient_collateral"});
+                   "cancel insufficient_collateral", "cancel open_interest_cap"});
   const auto expect_all = [&]<class Enum>(std::string_view prefix, Enum last) {
     for (int value = 0; value <= static_cast<int>(last); ++value) {
       const std::string name = fmt::format("{}{}", prefix, get_name(static_cast<Enum>(value)));

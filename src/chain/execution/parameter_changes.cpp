@@ -39,7 +39,8 @@ std::vector<Field> list_fields(MarketParameters& market) {
           {"impact_notional_micro_usd", &market.impact_notional.value},
           {"max_funding_rate_ppm", &market.max_funding_rate_ppm},
           {"liquidation_slice_notional_micro_usd", &market.liquidation_slice_notional.value},
-          {"insurance_budget_micro_usd", &market.insurance_budget.value}};
+          {"insurance_budget_micro_usd", &market.insurance_budget.value},
+          {"max_open_interest_micro_usd", &market.max_open_interest.value}};
 }
 
 ParameterValues read_fields(const std::vector<Field>& fields) {

@@ -107,6 +107,7 @@ void bind_market(TomlSchema& schema, protocol::MarketParameters& market) {
   schema.bind("max_funding_rate_ppm", market.max_funding_rate_ppm);
   schema.bind("liquidation_slice_notional_micro_usd", market.liquidation_slice_notional);
   schema.bind("insurance_budget_micro_usd", market.insurance_budget);
+  schema.bind("max_open_interest_micro_usd", market.max_open_interest);
   schema.bind_tables("tiers", market.tiers, bind_margin_tier);
 }
 

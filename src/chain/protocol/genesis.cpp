@@ -32,6 +32,8 @@ Result<> validate_validator(const GenesisValidator& validator) {
   return check_range("stake", validator.stake, Stake(1), max_bond);
 }
 
+constexpr ProtocolVersion first_version_with_open_interest_cap = 4;
+
 Result<> validate_fields(const Genesis& genesis) {
   TUVALO_TRY(check_text("name", genesis.name, 1, max_name_bytes));
   TUVALO_TRY(
@@ -46,6 +48,12 @@ Result<> validate_fields(const Genesis& genesis) {
   TUVALO_TRY(validate_parameters(genesis.parameters));
   TUVALO_TRY(check_range("insurance_fund", genesis.insurance_fund, Money(0), Money(max_bond.value)));
   TUVALO_TRY(check_range("the market count", genesis.markets.size(), 0, max_market_count));
+  for (const MarketParameters& market : genesis.markets) {
+    if (market.max_open_interest != Money(0) && genesis.protocol_version < first_version_with_open_interest_cap) {
+      return make_error("max_open_interest of market {} needs protocol_version {} or later", market.name,
+                        first_version_with_open_interest_cap);
+    }
+  }
   std::set<PublicKey> operator_keys;
   for (size_t index = 0; index < genesis.validators.size(); ++index) {
     const GenesisValidator& validator = genesis.validators[index];

@@ -57,9 +57,15 @@ struct MarketParameters {
   uint32_t max_funding_rate_ppm = 40'000;  // Per hour. Zero turns funding off.
   Money liquidation_slice_notional{100'000 * micro_usd_per_usd};
   Money insurance_budget{1'000'000 * micro_usd_per_usd};  // The most that this market may draw from the fund, net.
+  Money max_open_interest{};  // The most that a fill may raise the notional of all longs to. Zero for no cap.
   TUVALO_FIELDS(name, tick, lot, tick_lot_value, tiers, min_notional, maker_fee_ppm, taker_fee_ppm, price_band_bps,
                 oracle_max_age_ms, impact_notional, max_funding_rate_ppm, liquidation_slice_notional, insurance_budget)
   bool operator==(const MarketParameters&) const = default;
+
+  // A `max_open_interest` other than zero precedes the fields above, after four bytes that are no length of `name`. So
+  // a market without a cap has the same encoding in every protocol version.
+  void encode_to(Encoder& encoder) const;
+  void decode_from(Decoder& decoder);
 };
 
 // Defines an enum together with the get_last_value() that the codec needs and a get_name() that returns the
@@ -108,7 +114,7 @@ TUVALO_NAMED_ENUM(TradingRefusal, unknown_account, unknown_market, unknown_order
 // Why an accepted order ended before it was filled.
 TUVALO_NAMED_ENUM(CancelReason, requested, cancel_all, dead_man_switch, immediate_or_cancel, self_trade, reduce_only,
                   insufficient_margin, liquidation, match_limit, trigger_refused, total_size_filled, market_settled,
-                  insufficient_collateral, stale_oracle)
+                  insufficient_collateral, stale_oracle, open_interest_cap)
 
 constexpr Side get_opposite(Side side) { return side == Side::buy ? Side::sell : Side::buy; }
 

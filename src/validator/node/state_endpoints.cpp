@@ -48,6 +48,7 @@ json::object describe_market(const MarketParameters& market) {
           {"max_funding_rate_ppm", market.max_funding_rate_ppm},
           {"liquidation_slice_notional_micro_usd", market.liquidation_slice_notional.value},
           {"insurance_budget_micro_usd", market.insurance_budget.value},
+          {"max_open_interest_micro_usd", market.max_open_interest.value},
           {"tiers", describe_tiers(market.tiers)}};
 }
 

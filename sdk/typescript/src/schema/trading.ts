@@ -17,12 +17,12 @@ import {
   u64,
   union,
 } from "../codec.js";
-import type { Infer } from "../codec.js";
+import type { Codec, Infer } from "../codec.js";
 
 export const Decimal = struct({ mantissa: i64, scale: u8 });
 export type Decimal = Infer<typeof Decimal>;
 
-export const MarketParameters = struct({
+const UncappedMarketParameters = struct({
   name: string,
   tick: Decimal,
   lot: Decimal,
@@ -38,7 +38,35 @@ export const MarketParameters = struct({
   liquidationSliceNotional: i64,
   insuranceBudget: i64,
 });
-export type MarketParameters = Infer<typeof MarketParameters>;
+
+export type MarketParameters = Infer<typeof UncappedMarketParameters> & {
+  /** The most that a fill may raise the notional of all longs to, in micro-USD. Zero for no cap. */
+  readonly maxOpenInterest: bigint;
+};
+
+const openInterestMarker = 0xffff_ffff;
+
+/** A `maxOpenInterest` other than zero precedes the other fields, after a `u32` that is no length of `name`. */
+export const MarketParameters: Codec<MarketParameters> = {
+  read(reader) {
+    let maxOpenInterest = 0n;
+    const start = reader.offset;
+    if (u32.read(reader) === openInterestMarker) {
+      maxOpenInterest = i64.read(reader);
+      if (maxOpenInterest === 0n) throw new CodecError("an encoded maxOpenInterest is zero");
+    } else {
+      reader.offset = start;
+    }
+    return { ...UncappedMarketParameters.read(reader), maxOpenInterest };
+  },
+  write(writer, value) {
+    if (value.maxOpenInterest !== 0n) {
+      u32.write(writer, openInterestMarker);
+      i64.write(writer, value.maxOpenInterest);
+    }
+    UncappedMarketParameters.write(writer, value);
+  },
+};
 
 export const Side = enumeration("buy", "sell");
 export const FillType = enumeration("maker", "taker", "liquidation", "auto_deleverage", "settlement");
@@ -164,6 +192,7 @@ const CancelReason = enumeration(
   "market_settled",
   "insufficient_collateral",
   "stale_oracle",
+  "open_interest_cap",
 );
 
 export const TradingEvent = union({
