@@ -82,9 +82,13 @@ TEST(ArchitectureTest, ValidatorIncludesNothingOfTheTrader) {
     EXPECT_NE(libraries.at(included).group, "trader") << file << " includes from " << included;
 }
 
-TEST(ArchitectureTest, AuditorIncludesNothingOfTheNode) {
+// They check the engine, so they may share only types and their encoding with it.
+TEST(ArchitectureTest, AuditorAndReferenceModelIncludeNoRulesOfTheNode) {
+  using testing::Key;
   EXPECT_THAT(find_included_directories(source_directory / "src/tools/audit"),
-              testing::ElementsAre(testing::Key("audit")));
+              testing::ElementsAre(Key("audit"), Key("protocol"), Key("reference"), Key("util")));
+  EXPECT_THAT(find_included_directories(source_directory / "src/chain/reference"),
+              testing::ElementsAre(Key("protocol"), Key("reference")));
 }
 
 }  // namespace

@@ -78,7 +78,7 @@ TEST(StatementTest, AfterACascadeEveryStatementEqualsWhatTheSdkSaw) {
   audit::HistoryFile history(cluster.get_path("history"));
   std::map<uint32_t, std::vector<protocol::AccountUpdate>> updates;
   for (const auto& [trader, update] : history.read_records(audit::summary_frame_height).updates)
-    updates[trader].push_back(require_value(decode<protocol::AccountUpdate>(to_bytes(audit::encode_values(update)))));
+    updates[trader].push_back(update);
   wait_for_block(get_observer_url(cluster), history.get_summary().last_height);
   for (const char* index : {"0", "1", "2", "3"}) cluster.run_command("down", {"--validator", index});
 

@@ -179,8 +179,8 @@ void expect_double_execution_across_blocks(const RecordedRun& run) {
   for (const OrderRecord& order : run.get_records().orders) {
     if (order.resolution != Resolution::finalized) continue;
     const auto next = std::ranges::find_if(updates, [&](const UpdateRecord& record) {
-      return record.trader == order.trader && record.update.previous_height == order.saved_height &&
-             record.update.height <= order.expiry_height;
+      return record.trader == order.trader && record.update.previous_height.value == order.saved_height &&
+             record.update.height.value <= order.expiry_height;
     });
     if (next == updates.end()) continue;
     const std::string pattern =
@@ -199,12 +199,15 @@ void expect_determinism_violations(const RecordedRun& run) {
   expect_violation(run, "P2 .*expected the balance", [](Evidence& evidence) { ++evidence.get_order_update().balance; });
   expect_violation(run, "P2 .*its events add up to", [](Evidence& evidence) {
     for (UpdateRecord& record : evidence.records.updates)
-      record.update.balance += static_cast<int64_t>(record.update.height);
+      record.update.balance.value += static_cast<int64_t>(record.update.height.value);
   });
   expect_violation(run, "P2 .*expected withdrawal", [](Evidence& evidence) {
     evidence.find_update([](const auto& update) { return !update.withdrawals.empty(); })
         .withdrawals[0]
-        .request.destination[31] ^= 1;
+        .destination[31] ^= 1;
+  });
+  expect_violation(run, "P2 .*expected first_fill_number", [](Evidence& evidence) {
+    ++evidence.find_update([](const auto& update) { return update.first_fill_number != 0; }).first_fill_number;
   });
   expect_violation(run, "P2 .*expected outcome",
                    [](Evidence& evidence) { ++evidence.get_order_update().outcomes[0].event_count; });
@@ -251,7 +254,7 @@ void expect_silence_violations(const RecordedRun& run) {
     const auto is_maker_fill = [](const AccountUpdate& update) {
       return update.outcomes.empty() && !update.positions.empty();
     };
-    evidence.find_update(is_maker_fill).height = summary_frame_height - 1;
+    evidence.find_update(is_maker_fill).height.value = summary_frame_height - 1;
   });
 }
 
@@ -368,8 +371,8 @@ void expect_privacy_violations(const RecordedRun& run) {
   Evidence evidence{run.get_records()};
   const AccountUpdate update = evidence.get_order_update();
   const auto expect_leak = [&](const std::string& pattern, const auto& plant) {
-    PublishedResult result = run.get_node().read_range<PublishedResult>("results", update.height, 1).at(0);
-    FullBlock bodies = run.get_node().read_range<FullBlock>("blocks", update.height, 1).at(0);
+    PublishedResult result = run.get_node().read_range<PublishedResult>("results", update.height.value, 1).at(0);
+    FullBlock bodies = run.get_node().read_range<FullBlock>("blocks", update.height.value, 1).at(0);
     std::erase_if(bodies.batches, [](const VerifiedBatch& batch) { return batch.entries.empty(); });
     plant(result.outputs, bodies.batches.at(0));
     const CertifiedBlock block{result, bodies};

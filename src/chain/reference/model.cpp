@@ -66,6 +66,12 @@ Refusal Model::deposit(std::optional<AccountIndex> account, int64_t amount) {
   return std::nullopt;
 }
 
+void Model::take_collected_fees() {
+  const Integer amount = std::min(fees_, net_deposits_);
+  fees_ -= amount;
+  net_deposits_ -= amount;
+}
+
 Refusal Model::withdraw(AccountIndex account, int64_t amount) {
   if (amount <= 0) return TradingRefusal::invalid_amount;
   if (bad_debt_ > 0) return TradingRefusal::withdrawals_gated;

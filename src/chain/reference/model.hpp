@@ -25,6 +25,7 @@ class Model {
   Refusal set_oracle_price(MarketId market, int64_t price);
   Refusal deposit(std::optional<AccountIndex> account, int64_t amount);
   Refusal withdraw(AccountIndex account, int64_t amount);
+  void take_collected_fees();
   Refusal apply(AccountIndex account, const protocol::TradingAction& action);
 
   // Without positions.
@@ -34,7 +35,8 @@ class Model {
   // Whether the rules allow the refusal `client_order_id_too_old`, which the model never returns.
   bool may_be_too_old(AccountIndex account, ClientOrderId id) const;
   size_t get_market_count() const { return listings_.size(); }
-  Integer get_net_deposits() const { return net_deposits_; }
+  // Whether a group with a fresh mark is so far below its margin that deleveraging must close what the book does not.
+  bool is_due_for_backstop(AccountIndex account) const;
   Integer get_fees() const { return fees_; }
   Integer get_bad_debt() const { return bad_debt_; }
 

@@ -9,6 +9,12 @@ Integer Model::get_balance(AccountIndex account) const {
   return traders_[account].cash + get_valuation(account).isolated_margin;
 }
 
+bool Model::is_due_for_backstop(AccountIndex account) const {
+  return std::ranges::any_of(list_groups(account), [&](Group group) {
+    return needs_backstop(account, group) && !list_fresh_markets(account, group).empty();
+  });
+}
+
 AccountView Model::get_view(AccountIndex account) const {
   Integer equity;
   for (const Group group : list_groups(account)) equity += get_equity(account, group);

@@ -79,10 +79,10 @@ void AnswerChecker::add_block(std::span<const HeightRecords> records, BlockOrder
           if (outcome.first_event_index >= update.events.size()) continue;
           const auto* accepted = std::get_if<OrderAcceptedEvent>(&update.events[outcome.first_event_index]);
           if (accepted == nullptr) continue;
-          const auto entry =
-              answer_indexes_.find({trader, accepted->order.market, accepted->order.price, accepted->order.size});
+          const auto entry = answer_indexes_.find(
+              {trader, accepted->order.market, accepted->order.price.value, accepted->order.size.value});
           if (entry == answer_indexes_.end()) continue;
-          add_accepted_order(entry->second, update.height);
+          add_accepted_order(entry->second, update.height.value);
           order.action = accepted->order;
         }
         orders.executed.insert(next, order);

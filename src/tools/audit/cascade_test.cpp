@@ -13,13 +13,12 @@ class CascadeChain : public ExchangeChain {
  public:
   static constexpr MarketId listed_count = 10;
 
-  CascadeChain(uint64_t seed, uint32_t account_count, int version, Findings& findings)
+  CascadeChain(uint64_t seed, uint32_t account_count, Findings& findings)
       : ExchangeChain(account_count, listed_count),
         random_(seed),
         account_count_(account_count),
-        version_(version),
         checker_(get_genesis(), {account_count, initial_balance}, findings) {
-    begin_block(50, version_);
+    begin_block(50);
     for (MarketId market = 0; market < listed_count; ++market) set_price(10'000, market);
     for (TraderIndex trader = 0; trader < account_count; trader += 2) open_positions(trader);
     for (int64_t count = draw(0, 3) * account_count; count > 0; --count) apply_random_action();
@@ -37,9 +36,8 @@ class CascadeChain : public ExchangeChain {
   void run_random_blocks(int block_count) {
     for (int block = 0; block < block_count; ++block) {
       if (draw(0, 3) == 0) move_prices(94, 104);
-      if (version_ > 1 && draw(0, 5) == 0) change_market_state();
+      if (draw(0, 5) == 0) change_market_state();
       for (int64_t count = draw(0, 2'000); count > 0; --count) apply_random_action();
-      if (version_ < 3 && draw(0, 10) == 0) ++version_;
       advance_block();
     }
     checker_.finish(true);
@@ -60,7 +58,7 @@ class CascadeChain : public ExchangeChain {
   void advance_block() {
     end_block();
     check_block(checker_);
-    begin_block(draw(50, 300), version_);
+    begin_block(draw(50, 300));
   }
 
  private:
@@ -83,7 +81,7 @@ class CascadeChain : public ExchangeChain {
     const auto market = static_cast<MarketId>(draw(0, listed_count - 1));
     const int64_t state = draw(0, 3);
     if (exchange_.set_market_state(market, static_cast<protocol::MarketState>(state)))
-      result_.public_result.market_states.push_back({market, static_cast<MarketState>(state), 0});
+      result_.public_result.market_states.push_back({market, static_cast<MarketState>(state)});
   }
 
   void apply_random_action() {
@@ -92,28 +90,27 @@ class CascadeChain : public ExchangeChain {
     const auto market = static_cast<MarketId>(draw(0, 3));
     const int64_t mark = exchange_.get_market_status(market).oracle_price.value;
     const int64_t kind = draw(0, 40);
-    if (kind == 0) return apply_order(trader, Withdraw{draw(1, 100) * one_usd});
+    if (kind == 0) return apply_order(trader, make_withdrawal(draw(1, 100)));
     if (kind == 1) return apply_order(trader, SetDeadManSwitch{std::nullopt, 500});
     const int64_t size = draw(-15, 25) * 2;
     PlaceOrder order = make_order(size, mark * (size > 0 ? draw(85, 100) : draw(100, 115)) / 100, market);
     order.reduce_only = draw(0, 5) == 0;
     if (kind < 12) {
       order.trigger = size > 0 ? TriggerType::take_profit : TriggerType::stop;
-      order.price = order.trigger_price = mark * draw(80, 99) / 100;
+      order.price = order.trigger_price = Price(mark * draw(80, 99) / 100);
     }
     apply_order(trader, order);
   }
 
   std::mt19937_64 random_;
   uint32_t account_count_;
-  int version_;
   FillChecker checker_;
 };
 
 TEST(AuditTest, RecomputesEveryFillOfCascadesThatExceedTheLimitsOfABlock) {
   Findings findings;
   for (uint64_t seed = 0; seed < exchange::get_property_seed_count(4); ++seed) {
-    CascadeChain chain(seed, seed % 3 == 0 ? 24'000 : 10'000, std::min(static_cast<int>(4 - seed % 4), 3), findings);
+    CascadeChain chain(seed, seed % 3 == 0 ? 24'000 : 10'000, findings);
     chain.move_prices(82, 92);
     chain.run_random_blocks(30);
     ASSERT_THAT(findings.get_messages(), testing::IsEmpty()) << "seed " << seed;
@@ -124,7 +121,7 @@ TEST(AuditTest, RecomputesEveryFillOfCascadesThatExceedTheLimitsOfABlock) {
 
 TEST(AuditTest, TurnThatIsPostponedInABacklogIsFound) {
   Findings findings;
-  CascadeChain chain(0, 10'000, 3, findings);
+  CascadeChain chain(0, 10'000, findings);
   chain.move_prices(82, 82);
   for (int block = 0; block < 2; ++block) chain.advance_block();
   ASSERT_THAT(findings.get_messages(), testing::IsEmpty());

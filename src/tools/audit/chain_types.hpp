@@ -1,40 +1,43 @@
 // What the public binary endpoints return, as docs/protocol.md and docs/http-api.md define it.
 #pragma once
 
-#include "audit/trading_types.hpp"
+#include "audit/codec.hpp"
+#include "protocol/account_update.hpp"
+#include "protocol/public_result.hpp"
 
 namespace tuvalo::audit {
 
-using Signature = ByteArray<64>;
+using protocol::AccountId;
+using protocol::AccountOperation;
+using protocol::AccountUpdate;
+using protocol::ActionRefusal;
+using protocol::CancelOrder;
+using protocol::DepositEvent;
+using protocol::FillEvent;
+using protocol::FillType;
+using protocol::Hash;
+using protocol::MarketId;
+using protocol::MarketParameters;
+using protocol::Money;
+using protocol::OrderAcceptedEvent;
+using protocol::OrderOutcome;
+using protocol::PlaceOrder;
+using protocol::PositionUpdate;
+using protocol::PublicResult;
+using protocol::Refusal;
+using protocol::Signature;
+using protocol::Size;
+using protocol::StreamPosition;
+using protocol::TradingAction;
+using protocol::TradingEvent;
+using protocol::TradingRefusal;
+using protocol::Withdraw;
 
-struct Decimal {
-  int64_t mantissa;
-  uint8_t scale;
-};
+using Height = uint64_t;
+using TraderIndex = uint32_t;
 
-struct MarginTier {
-  int64_t notional_floor;
-  uint16_t initial_margin_bps;
-  uint16_t maintenance_margin_bps;
-  bool operator==(const MarginTier&) const = default;
-};
-
-struct MarketParameters {
-  std::string name;
-  Decimal tick;
-  Decimal lot;
-  int64_t tick_lot_value;
-  std::vector<MarginTier> tiers;
-  int64_t min_notional;
-  uint32_t maker_fee_ppm;
-  uint32_t taker_fee_ppm;
-  uint32_t price_band_bps;
-  uint32_t oracle_max_age_ms;
-  int64_t impact_notional;
-  uint32_t max_funding_rate_ppm;
-  int64_t liquidation_slice_notional;
-  int64_t insurance_budget;
-};
+// An action executes in a block of height h with h <= expiry height <= h + this.
+inline constexpr Height max_expiry_blocks = 40;
 
 using ChainParameters = ByteArray<68>;  // No check reads its fields.
 
@@ -160,80 +163,6 @@ struct Block {
           self.result_certificate, self.next_epoch);
     if (self.get_version() == 2) visit(std::get<0>(self.inherited_ranks), std::get<0>(self.carried_ranks));
     if (self.get_version() > 2) visit(self.inherited_ranks, self.carried_ranks);
-  }
-};
-
-struct OraclePrice {
-  MarketId market;
-  int64_t price;
-};
-
-struct FundingRate {
-  MarketId market;
-  int64_t rate_ppb;
-  bool operator==(const FundingRate&) const = default;
-};
-
-struct MarketChange {
-  MarketId market;
-  MarketParameters parameters;
-};
-
-struct StakingEvent {
-  uint8_t kind;
-  AccountId operator_id;
-  std::optional<uint16_t> validator;
-  uint64_t amount;
-};
-
-struct SetMarketState {
-  MarketId market;
-  MarketState state;
-  int64_t settlement_price;
-};
-
-struct ParameterValue {
-  std::string key;
-  int64_t value;
-};
-
-struct ChangeMarket {
-  std::string name;
-  std::vector<ParameterValue> values;
-  std::optional<std::vector<MarginTier>> tiers;
-};
-
-struct ScheduledProposal {
-  Height effective_height;
-  std::variant<Hash, MarketParameters, ChainParameters, uint8_t, SetMarketState, ChangeMarket,
-               std::vector<ParameterValue>>
-      proposal;
-};
-
-struct PendingEpoch {
-  uint32_t epoch;
-  Height height;
-  std::vector<ValidatorInfo> validators;
-};
-
-struct PublicResult {
-  uint8_t flags;
-  std::vector<OraclePrice> oracle_prices;
-  std::vector<FundingRate> funding_rates;
-  std::vector<MarketChange> market_changes;
-  std::optional<ChainParameters> parameters;
-  int64_t insurance_deposit;
-  std::vector<StakingEvent> staking_events;
-  std::vector<ScheduledProposal> passed_proposals;
-  std::optional<PendingEpoch> pending_epoch;
-  std::vector<Hash> withdrawal_hashes;
-  std::vector<SetMarketState> market_states;
-
-  static void visit_fields(auto& self, const auto& visit) {
-    visit(self.flags, self.oracle_prices, self.funding_rates, self.market_changes, self.parameters,
-          self.insurance_deposit, self.staking_events, self.passed_proposals, self.pending_epoch,
-          self.withdrawal_hashes);
-    if ((self.flags & 2) != 0) visit(self.market_states);
   }
 };
 

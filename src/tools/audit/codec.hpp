@@ -13,6 +13,8 @@
 #include <variant>
 #include <vector>
 
+#include "util/codec.hpp"
+
 namespace tuvalo::audit {
 
 template <size_t size>
@@ -33,6 +35,9 @@ inline constexpr bool is_byte_array<ByteArray<size>> = true;
 
 template <class T>
 concept Scalar = std::is_integral_v<T> || std::is_enum_v<T> || is_byte_array<T>;
+template <class T>
+concept ProtocolType =
+    requires(T value, Encoder encoder) { value.encode_to(encoder); } || requires(T value) { value.get_fields(); };
 template <class T>
 concept List = is_instance<T, std::vector> || std::is_same_v<T, std::string>;
 
@@ -66,6 +71,11 @@ void read_value(std::string_view& input, T& value) {
     read_value(input, byte);
     if (byte > 1) throw DecodeError("a bool is above 1");
     value = byte == 1;
+  } else if constexpr (ProtocolType<T>) {
+    Decoder decoder({reinterpret_cast<const uint8_t*>(input.data()), input.size()});
+    decoder.read(value);
+    if (!decoder.is_valid()) throw DecodeError(decoder.get_failure());
+    input.remove_prefix(input.size() - decoder.get_remaining().size());
   } else if constexpr (Scalar<T>) {
     if (input.size() < sizeof value) throw DecodeError("the input ends early");
     input.copy(reinterpret_cast<char*>(&value), sizeof value);
@@ -96,6 +106,8 @@ template <class T>
 void write_value(std::string& output, const T& value) {
   if constexpr (Scalar<T>) {
     output += view_bytes(value);
+  } else if constexpr (ProtocolType<T>) {
+    output += to_text(encode(value));
   } else if constexpr (is_instance<T, std::optional>) {
     write_value(output, value.has_value());
     if (value) write_value(output, *value);
@@ -138,9 +150,9 @@ std::string format_value(const T& value) {
     return std::visit([&](const auto& inner) { return fmt::format("{}:{}", value.index(), format_value(inner)); },
                       value);
   } else {
-    std::vector<std::string> fields;
-    boost::pfr::for_each_field(value, [&](const auto& field) { fields.push_back(format_value(field)); });
-    return fmt::format("({})", fmt::join(fields, " "));
+    const auto fields =
+        std::apply([](const auto&... field) { return std::array{format_value(field)...}; }, value.get_fields());
+    return fields.size() == 1 ? fields[0] : fmt::format("({})", fmt::join(fields, " "));
   }
 }
 

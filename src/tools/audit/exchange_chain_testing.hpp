@@ -1,4 +1,4 @@
-// Runs blocks on the node's exchange, and gives their updates to the auditor. Values cross over as encoded bytes only.
+// Runs blocks on the node's exchange, and gives their updates to the auditor.
 #pragma once
 
 #include <gtest/gtest.h>
@@ -11,14 +11,29 @@
 
 namespace tuvalo::audit {
 
+using protocol::AmendOrder;
+using protocol::CancelAll;
+using protocol::CancelScope;
+using protocol::LiquidationEvent;
+using protocol::MarginMode;
+using protocol::MarketState;
+using protocol::ModifyOrder;
+using protocol::OrderType;
+using protocol::Price;
+using protocol::SetDeadManSwitch;
+using protocol::SetLeverage;
+using protocol::SetMarginMode;
+using protocol::Side;
+using protocol::TimeInForce;
+using protocol::TransferIsolatedMargin;
+using protocol::TriggerType;
+
+inline constexpr int64_t one_usd = protocol::micro_usd_per_usd;
 inline constexpr uint32_t trader_count = 60;
 inline constexpr MarketId market_count = 3;
 inline constexpr int64_t initial_balance = 1'000'000'000;
 
-template <class Target, class Source>
-Target convert_to_audit(const Source& value) {
-  return decode_value<Target>(to_text(encode(value)));
-}
+inline Withdraw make_withdrawal(int64_t amount_usd) { return {Money(amount_usd * one_usd), {1}}; }
 
 class ExchangeChain {
  public:
@@ -37,19 +52,19 @@ class ExchangeChain {
       EXPECT_TRUE(exchange_.deposit(exchange_.add_account(), protocol::Money(initial_balance)));
   }
 
-  Genesis get_genesis() const { return convert_to_audit<Genesis>(genesis_); }
+  Genesis get_genesis() const { return decode_value<Genesis>(encode_values(genesis_)); }
 
  protected:
-  void begin_block(uint64_t elapsed_ms, int version) {
+  void begin_block(uint64_t elapsed_ms) {
     ++result_.block.height;
     result_.block.time_ms += elapsed_ms;
-    result_.block.flags = 2 * (version - 1);
+    result_.block.flags = 2 * (protocol::latest_protocol_version - 1);
     result_.public_result = {};
-    if (result_.block.height == 1) result_.public_result.insurance_deposit = initial_balance / 10;
+    if (result_.block.height == 1) result_.public_result.insurance_deposit = Money(initial_balance / 10);
     updates_.clear();
     orders_.clear();
     collected_count_ = 0;
-    exchange_.begin_block(result_.block.height, result_.block.time_ms, version);
+    exchange_.begin_block(result_.block.height, result_.block.time_ms);
     collect_events();
   }
 
@@ -58,13 +73,12 @@ class ExchangeChain {
     const ExecutedOrder& record = orders_.emplace_back(ExecutedOrder{position, trader, {}, UINT64_MAX, operation});
     AccountUpdate& update = updates_[trader];
     OrderOutcome outcome{record.id, position, std::nullopt, static_cast<uint32_t>(update.events.size())};
-    const auto action =
-        storage::require_value(decode<protocol::AccountOperation>(to_bytes(encode_values(*record.action))));
     const auto* withdrawal = std::get_if<Withdraw>(&*record.action);
-    const auto applied = withdrawal != nullptr ? exchange_.withdraw(trader, protocol::Money(withdrawal->amount))
-                                               : exchange_.apply(trader, std::get<protocol::TradingAction>(action));
-    if (applied && withdrawal != nullptr) update.withdrawals.push_back({{}, *withdrawal});
-    if (!applied) outcome.refusal = convert_to_audit<TradingRefusal>(applied.error());
+    const auto applied = withdrawal != nullptr ? exchange_.withdraw(trader, withdrawal->amount)
+                                               : exchange_.apply(trader, std::get<TradingAction>(operation));
+    if (applied && withdrawal != nullptr)
+      update.withdrawals.push_back({{}, withdrawal->amount, withdrawal->destination});
+    if (!applied) outcome.refusal = applied.error();
     collect_events();
     outcome.event_count = update.events.size() - outcome.first_event_index;
     update.outcomes.push_back(outcome);
@@ -72,12 +86,12 @@ class ExchangeChain {
 
   void set_price(int64_t price, MarketId market = 0) {
     EXPECT_TRUE(exchange_.set_oracle_price(market, protocol::Price(price)));
-    result_.public_result.oracle_prices.push_back({market, price});
+    result_.public_result.oracle_prices.push_back({market, Price(price)});
   }
 
   // A positive `size` buys.
   PlaceOrder make_order(int64_t size, int64_t price, MarketId market = 0) {
-    return {++last_id_, market, size > 0 ? Side::buy : Side::sell, price, std::abs(size)};
+    return {++last_id_, market, size > 0 ? Side::buy : Side::sell, Price(price), Size(std::abs(size))};
   }
 
   void execute_trade(TraderIndex buyer, TraderIndex seller, int64_t size, MarketId market = 0) {
@@ -103,18 +117,21 @@ class ExchangeChain {
 
   void collect_events() {
     for (const auto& [trader, event] : exchange_.get_events().subspan(collected_count_))
-      updates_[trader].events.push_back(convert_to_audit<TradingEvent>(event));
+      updates_[trader].events.push_back(event);
     collected_count_ = exchange_.get_events().size();
   }
 
-  AccountUpdate complete_update(TraderIndex trader, AccountUpdate update) const {
-    update.previous_height = 1;
+  AccountUpdate complete_update(TraderIndex trader, AccountUpdate update) {
+    update.previous_height = protocol::Height(1);
     update.balance =
-        reported_balances_.contains(trader) ? reported_balances_.at(trader) : exchange_.get_balance(trader).value;
+        reported_balances_.contains(trader) ? reported_balances_.at(trader) : exchange_.get_balance(trader);
     std::map<MarketId, PositionUpdate> positions;
     for (const TradingEvent& event : update.events) {
-      if (const auto* fill = std::get_if<FillEvent>(&event))
-        positions[fill->market] = {fill->market, fill->position_size, fill->entry_notional};
+      const auto* fill = std::get_if<FillEvent>(&event);
+      if (fill == nullptr) continue;
+      ++fill_counts_[trader];
+      if (positions.empty()) update.first_fill_number = fill_counts_[trader];
+      positions[fill->market] = {fill->market, fill->position_size, fill->entry_notional};
     }
     for (const auto& [market, position] : positions) update.positions.push_back(position);
     return update;
@@ -124,9 +141,10 @@ class ExchangeChain {
   exchange::Exchange exchange_;
   PublishedResult result_{};
   std::map<TraderIndex, AccountUpdate> updates_;
+  std::map<TraderIndex, uint64_t> fill_counts_;
   size_t collected_count_ = 0;
   std::vector<uint64_t> funding_times_ms_;
-  std::map<TraderIndex, int64_t> reported_balances_;  // In place of the true ones.
+  std::map<TraderIndex, Money> reported_balances_;  // In place of the true ones.
   std::vector<ExecutedOrder> orders_;
   uint64_t last_id_ = 0;
 };

@@ -1,6 +1,5 @@
-// Runs the auditor's trading rules against the node's exchange, on what a devnet's load does not reach: margin tiers,
-// fill-or-kill and reduce-only orders, stale marks, market states and funding hours, in all protocol
-// versions. Values cross over as encoded bytes only.
+// Runs the audit against the node's exchange, on what a devnet's load does not reach: margin tiers, fill-or-kill and
+// reduce-only orders, stale marks, market states and funding hours.
 #include <gmock/gmock.h>
 
 #include <random>
@@ -15,7 +14,7 @@ class RandomChain : public ExchangeChain {
  public:
   using ActionSource = std::function<AccountOperation(uint32_t position)>;
 
-  RandomChain(uint64_t seed, Height upgrade_height) : random_(seed), upgrade_height_(upgrade_height) {}
+  explicit RandomChain(uint64_t seed) : random_(seed) {}
 
   void crash_prices() {
     for (int64_t& price : prices_) price -= price / 8;
@@ -23,11 +22,8 @@ class RandomChain : public ExchangeChain {
 
   // By default the actions are random.
   void check_next_block(FillChecker& checker, size_t order_count = 50, const ActionSource& make_action = {}) {
-    const Height height = result_.block.height + 1;
-    begin_block(draw(0, 20) == 0 ? 600'000 : 1'000, height < upgrade_height_           ? 1
-                                                    : height < upgrade_height_ * 3 / 2 ? 2
-                                                                                       : 3);
-    if (result_.block.get_version() > 1 && draw(0, 30) == 0) change_market_state();
+    begin_block(draw(0, 20) == 0 ? 600'000 : 1'000);
+    if (draw(0, 30) == 0) change_market_state();
     move_prices();
     for (uint32_t position = 0; position < order_count; ++position) {
       const auto trader = static_cast<TraderIndex>(draw(0, trader_count - 1));
@@ -43,11 +39,10 @@ class RandomChain : public ExchangeChain {
   void change_market_state() {
     const auto market = static_cast<MarketId>(draw(1, market_count - 1));
     const auto state = static_cast<protocol::MarketState>(draw(0, 8) == 0 ? 3 : std::max<int64_t>(draw(-2, 2), 0));
-    const bool is_announced = state != protocol::MarketState::trading && result_.block.get_version() > 2 &&
-                              market == 1 && prices_[market] % 4 != 0;
+    const bool is_announced = state != protocol::MarketState::trading && market == 1 && prices_[market] % 4 != 0;
     const protocol::Price price(state == protocol::MarketState::settled || is_announced ? prices_[market] + 100 : 0);
     if (exchange_.set_market_state(market, state, price))
-      result_.public_result.market_states.push_back({market, static_cast<MarketState>(state), price.value});
+      result_.public_result.market_states.push_back({market, state, price});
   }
 
   void move_prices() {
@@ -55,31 +50,31 @@ class RandomChain : public ExchangeChain {
       if (draw(0, 3) == 0 || exchange_.get_market_status(market).state == protocol::MarketState::settled) continue;
       prices_[market] += prices_[market] * (draw(0, 40) == 0 ? draw(-900, 1000) : draw(-20, 20)) / 10'000;
       const protocol::MarketStatus status = exchange_.get_market_status(market);
-      const bool keeps_mark = result_.block.get_version() > 2 && status.state == protocol::MarketState::paused;
+      const bool keeps_mark = status.state == protocol::MarketState::paused;
       const auto result = exchange_.set_oracle_price(market, protocol::Price(prices_[market]));
       EXPECT_EQ(result.has_value(), !keeps_mark || status.oracle_price.value == prices_[market]);
       EXPECT_TRUE(result || result.error() == protocol::TradingRefusal::market_paused);
-      if (result) result_.public_result.oracle_prices.push_back({market, prices_[market]});
+      if (result) result_.public_result.oracle_prices.push_back({market, Price(prices_[market])});
     }
   }
 
   AccountOperation draw_action(TraderIndex trader) {
     const auto market = static_cast<MarketId>(draw(0, market_count - 1));
-    const int64_t price = prices_[market] * (draw(0, 30) == 0 ? draw(8'500, 11'500) : draw(9'950, 10'050)) / 10'000;
-    const int64_t size = draw(0, 5) == 0 ? draw(0, 20) : draw(1, 4'000);
+    const Price price(prices_[market] * (draw(0, 30) == 0 ? draw(8'500, 11'500) : draw(9'950, 10'050)) / 10'000);
+    const Size size(draw(0, 5) == 0 ? draw(0, 20) : draw(1, 4'000));
     const uint64_t recent_id = next_ids_[trader] - draw(-1, 4);
     const int64_t kind = draw(0, 40);
     const std::optional<MarketId> scope = draw(0, 1) == 0 ? std::optional(market) : std::nullopt;
-    if (draw(0, 100) == 0) return Withdraw{draw(1, 100) * one_usd};
+    if (draw(0, 100) == 0) return make_withdrawal(draw(1, 100));
     if (draw(0, 100) == 0)
       return SetDeadManSwitch{scope, static_cast<uint32_t>(std::max<int64_t>(draw(-100, 100), 0) * 60)};
     if (draw(0, 100) == 0) return SetLeverage{market, static_cast<uint16_t>(draw(10, 21))};
     if (trader % 3 == 0 && draw(0, 10) == 0)
       return SetMarginMode{market, draw(0, 3) == 0 ? MarginMode::cross : MarginMode::isolated};
-    if (trader % 3 == 0 && draw(0, 20) == 0) return TransferIsolatedMargin{market, draw(-50, 50) * one_usd};
+    if (trader % 3 == 0 && draw(0, 20) == 0) return TransferIsolatedMargin{market, Money(draw(-50, 50) * one_usd)};
     if (kind == 0) return CancelAll{scope, static_cast<CancelScope>(draw(0, 2))};
     if (kind < 6) return CancelOrder{recent_id, market};
-    if (kind < 10 && result_.block.get_version() > 1)
+    if (kind < 10)
       return AmendOrder{recent_id, market, draw(0, 2) == 0 ? std::nullopt : std::optional(price),
                         draw(0, 2) == 0 ? std::nullopt : std::optional(size)};
     if (kind < 14) return ModifyOrder{recent_id, market, price, size};
@@ -92,19 +87,18 @@ class RandomChain : public ExchangeChain {
                      draw(0, 7) == 0};
     if (draw(0, 9) == 0) {
       order.type = OrderType::market;
-      order.price = 0;
+      order.price = {};
       order.max_slippage_bps = draw(0, 1'200);
     }
     if (draw(0, 5) == 0) {
       order.trigger = static_cast<TriggerType>(draw(1, 2));
       order.trigger_price = price;
-      if (order.reduce_only && draw(0, 1) == 0) order.size = 0;
+      if (order.reduce_only && draw(0, 1) == 0) order.size = {};
     }
     return order;
   }
 
   std::mt19937_64 random_;
-  Height upgrade_height_;  // The first of protocol version 2, which lasts half as long as version 1.
   std::vector<int64_t> prices_ = std::vector<int64_t>(market_count, 20'000);
   std::vector<uint64_t> next_ids_ = std::vector<uint64_t>(trader_count, 10);
 };
@@ -112,7 +106,7 @@ class RandomChain : public ExchangeChain {
 TEST(AuditTest, TradingRulesAgreeWithExchangeOnRandomBlocks) {
   Findings findings;
   for (uint64_t seed = 0; seed < exchange::get_property_seed_count(40); ++seed) {
-    RandomChain chain(seed, seed % 4 == 0 ? 250 : 0);
+    RandomChain chain(seed);
     FillChecker checker(chain.get_genesis(), {trader_count, initial_balance}, findings);
     for (int count = 0; count < 500; ++count) chain.check_next_block(checker);
     checker.finish(true);
@@ -122,14 +116,16 @@ TEST(AuditTest, TradingRulesAgreeWithExchangeOnRandomBlocks) {
 }
 
 TEST(AuditTest, TradingRulesAgreeWithExchangeWhenCancelsAndTriggersExceedABlock) {
-  const auto make_bid = [](uint32_t position) { return PlaceOrder{100'000 + position, 0, Side::buy, 1'000, 101}; };
+  const auto make_bid = [](uint32_t position) {
+    return PlaceOrder{100'000 + position, 0, Side::buy, Price(1'000), Size(101)};
+  };
   const auto make_stop = [](uint32_t position) {
-    return PlaceOrder{200'000 + position, 0,   Side::sell,        0,     6, TimeInForce::ioc, false,
-                      OrderType::market,  500, TriggerType::stop, 18'500};
+    return PlaceOrder{200'000 + position, 0,   Side::sell,        Price(),      Size(6), TimeInForce::ioc, false,
+                      OrderType::market,  500, TriggerType::stop, Price(18'500)};
   };
   Findings findings;
   for (uint64_t seed = 0; seed < 10; ++seed) {
-    RandomChain chain(seed, 0);
+    RandomChain chain(seed);
     FillChecker checker(chain.get_genesis(), {trader_count, initial_balance}, findings);
     chain.check_next_block(checker, 12'000, make_bid);
     chain.check_next_block(checker, 12'000, make_stop);
@@ -156,8 +152,8 @@ TEST(AuditTest, CopyOfARegistrationIsNotAnotherClientsOrder) {
     result.block.height = 2;
     result.certificate.header.order_count = 0;
     AccountUpdate update{};
-    update.previous_height = 1;
-    update.events = {DepositEvent{5}};
+    update.previous_height = protocol::Height(1);
+    update.events = {DepositEvent{Money(5)}};
     checker.check_block(result, {}, std::array{HeightRecords{.updates = {{0, update}}}});
     // With another client's order on the chain, the unexplained deposit may be that client's.
     EXPECT_EQ(findings.get_violation_count(), is_copy ? 1 : 0);
@@ -166,12 +162,13 @@ TEST(AuditTest, CopyOfARegistrationIsNotAnotherClientsOrder) {
 
 TEST(AuditTest, OverdrawnFundOrBudgetIsFound) {
   const auto check_payment = [](int64_t fund, int64_t budget) {
-    const ExchangeModel model{.markets = {{{{.insurance_budget = budget}}}}, .version = 3};
     PublicResult result{};
-    result.insurance_deposit = fund;
+    result.insurance_deposit = Money(fund);
     UpdateRecord record{};
-    record.update.events = {FillEvent{.type = FillType::liquidation, .fee = -100}};
-    return InsuranceChecker().check_block(model, result, std::array{&std::as_const(record)}).value_or("");
+    record.update.events = {FillEvent{.type = FillType::liquidation, .fee = Money(-100)}};
+    return InsuranceChecker({{.insurance_budget = Money(budget)}})
+        .check_block(result, std::array{&std::as_const(record)})
+        .value_or("");
   };
   EXPECT_EQ(check_payment(100, 100), "");
   EXPECT_THAT(check_payment(90, 100), testing::HasSubstr("more than it had"));

@@ -14,7 +14,7 @@ void add_record(RecordsByHeight& records, const OrderRecord& order) {
   records[order.expiry_height - std::min(order.expiry_height, max_expiry_blocks)].orders.push_back(order);
 }
 void add_record(RecordsByHeight& records, UpdateRecord& record) {
-  const Height height = record.update.height;
+  const Height height = record.update.height.value;
   records[height].updates.push_back(std::move(record));
 }
 void add_record(RecordsByHeight& records, const ResultRecord& result) {

@@ -1,24 +1,28 @@
-// Checks that the insurance fund pays no more toward liquidations than it has, or than a market's budget allows.
-// No update shows the fund's share of a write-off, so the balances here are upper bounds.
+// Bounds what the insurance fund pays, from the updates alone. It holds even if the engine and the model share a wrong
+// rule.
 #pragma once
 
-#include <map>
 #include <span>
 
-#include "audit/exchange_model.hpp"
 #include "audit/history.hpp"
 
 namespace tuvalo::audit {
 
 class InsuranceChecker {
  public:
-  // `updates` must hold every liquidation of the block. Returns the rule that is broken, if any.
-  std::optional<std::string> check_block(const ExchangeModel& model, const PublicResult& result,
-                                         std::span<const UpdateRecord* const> updates);
+  explicit InsuranceChecker(const std::vector<MarketParameters>& markets);
+
+  // Returns an objection if the fund or a market's budget is overdrawn after the block.
+  std::optional<std::string> check_block(const PublicResult& result, std::span<const UpdateRecord* const> updates);
 
  private:
-  Int128 fund_ = 0;
-  std::map<MarketId, Int128> drawn_amounts_;
+  struct Budget {
+    __int128 limit = 0;
+    __int128 drawn = 0;  // A lower bound.
+  };
+
+  __int128 fund_ = 0;  // An upper bound.
+  std::map<MarketId, Budget> budgets_;
 };
 
 }  // namespace tuvalo::audit

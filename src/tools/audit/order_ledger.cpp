@@ -82,15 +82,15 @@ OrderLedger::Order* OrderLedger::accept_outcome(TraderIndex trader, const OrderO
 
 void OrderLedger::check_update_link(const UpdateRecord& record) {
   const auto& [trader, update] = record;
-  auto [previous_height, balance] = std::exchange(last_balances_[trader], {height_, update.balance});
+  auto [previous_height, balance] = std::exchange(last_balances_[trader], {height_, update.balance.value});
   if (previous_height == 0) return;
-  if (previous_height != update.previous_height) {
+  if (previous_height != update.previous_height.value) {
     return findings_.add_violation(Promise::no_silence,
                                    "trader {} got its updates of heights {} and {}, but the latter follows height {}",
                                    trader, previous_height, height_, update.previous_height);
   }
-  for (const TradingEvent& event : update.events) balance += get_cash_change(event).value_or(0);
-  if (balance != update.balance) {
+  for (const TradingEvent& event : update.events) balance += get_cash_change(event).value_or(Money()).value;
+  if (balance != update.balance.value) {
     findings_.add_violation(Promise::determinism,
                             "trader {} has the balance {} at height {}, but its events add up to {}", trader,
                             update.balance, height_, balance);

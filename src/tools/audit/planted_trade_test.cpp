@@ -12,13 +12,13 @@ namespace {
 class ScriptedChain : public testing::Test, public ExchangeChain {
  protected:
   ScriptedChain() {
-    begin_block(50, 3);
+    begin_block(50);
     for (MarketId market = 0; market < market_count; ++market) set_price(10'000, market);
   }
 
   // If traders 0 and 1 were equal before the block, this gives the chain on which trader 1 registered first.
   void swap_first_traders() {
-    for (const TraderIndex trader : {0, 1}) reported_balances_[trader] = exchange_.get_balance(1 - trader).value;
+    for (const TraderIndex trader : {0, 1}) reported_balances_[trader] = exchange_.get_balance(1 - trader);
     std::swap(updates_[0], updates_[1]);
   }
 
@@ -31,13 +31,14 @@ class ScriptedChain : public testing::Test, public ExchangeChain {
   }
 
   void use_odd_ids() {
-    for (uint64_t id = 1; id < 400; id += 2) apply_order(0, PlaceOrder{id, 0, Side::buy, 9'000, 20, TimeInForce::ioc});
+    for (uint64_t id = 1; id < 400; id += 2)
+      apply_order(0, PlaceOrder{id, 0, Side::buy, Price(9'000), Size(20), TimeInForce::ioc});
   }
 
   void advance_block() {
     end_block();
     check_block(*checker_);
-    begin_block(50, 3);
+    begin_block(50);
   }
 
   // Reports `refusal` for an action that the exchange never sees.
@@ -83,7 +84,7 @@ TEST_P(PlantedTrade, TiedLiquidationsOutOfOrder) {
 TEST_P(PlantedTrade, TiedRanksOutOfOrder) {
   if (!is_planted()) swap_registrations();
   for (const TraderIndex trader : {0, 1}) execute_trade(trader + 2, trader, 4'000);
-  apply_order(2, Withdraw{500 * one_usd});
+  apply_order(2, make_withdrawal(500));
   advance_block();
   set_price(8'700);
   end_block();
@@ -102,7 +103,7 @@ TEST_P(PlantedTrade, NeedlessDeleveraging) {
   ASSERT_TRUE(exchange_.update_market(0, parameters));
   set_price(9'120);
   end_block();
-  std::get<LiquidationEvent>(updates_[0].events.at(0)).maintenance_margin = 285'400'000;
+  std::get<LiquidationEvent>(updates_[0].events.at(0)).maintenance_margin = Money(285'400'000);
   expect_violation_if_planted("for trader 0, event 1");
 }
 
@@ -132,8 +133,8 @@ TEST_P(PlantedTrade, LiquidationThatLacksASide) {
 TEST_P(PlantedTrade, AmendmentThatIgnoresTheFilledSize) {
   apply_order(0, make_order(100, 10'000));
   apply_order(1, make_order(-60, 10'000));
-  const AmendOrder amendment{1, 0, 9'999, 100};
-  apply_order(0, is_planted() ? TradingAction(ModifyOrder{1, 0, 9'999, 100}) : amendment);
+  const AmendOrder amendment{1, 0, Price(9'999), Size(100)};
+  apply_order(0, is_planted() ? TradingAction(ModifyOrder{1, 0, Price(9'999), Size(100)}) : amendment);
   orders_.back().action = amendment;
   end_block();
   expect_violation_if_planted("for trader 0, expected event 2");
@@ -154,7 +155,7 @@ TEST_P(PlantedTrade, IsolatedLossThatTheCrossBalancePays) {
 }
 
 TEST_P(PlantedTrade, DeleveragingForWhichTheFundShouldPay) {
-  if (is_planted()) result_.public_result.insurance_deposit *= 2;
+  if (is_planted()) result_.public_result.insurance_deposit.value *= 2;
   execute_trade(0, 1, 9'000);
   advance_block();
   set_price(8'000);
@@ -166,7 +167,7 @@ TEST_P(PlantedTrade, DeleveragingOutOfRank) {
   execute_trade(0, 1, 4'000);
   execute_trade(3, 2, 4'000);
   execute_trade(0, 4, 4'000, 1);
-  apply_order(1, Withdraw{100 * one_usd});
+  apply_order(1, make_withdrawal(100));
   advance_block();
   for (const MarketId market : {0, 1}) set_price(8'800, market);
   // Unreported equity lowers the rank of trader 1 below that of trader 2.
@@ -183,7 +184,7 @@ TEST_P(PlantedTrade, FiredOrderThatLosesItsPriority) {
   for (const TraderIndex trader : {2, 3, 4}) {
     PlaceOrder order = make_order(trader == 4 ? 100 : -100, 8'000);
     order.trigger = trader == 4 ? TriggerType::take_profit : TriggerType::stop;
-    order.trigger_price = 9'000;
+    order.trigger_price = Price(9'000);
     order.client_order_id = 1;
     apply_order(trader, order);
   }
@@ -194,15 +195,40 @@ TEST_P(PlantedTrade, FiredOrderThatLosesItsPriority) {
   expect_violation_if_planted("for trader 2, expected event 1");
 }
 
+TEST_P(PlantedTrade, FillNumberThatSkipsOne) {
+  execute_trade(0, 1, 100);
+  advance_block();
+  execute_trade(0, 1, 100);
+  if (is_planted()) ++fill_counts_[1];
+  end_block();
+  expect_violation_if_planted("for trader 1, expected first_fill_number to be 2, got 3");
+}
+
+TEST_F(ScriptedChain, DifferenceAfterABlockOfEarlierRulesIsNeitherAPassNorAViolation) {
+  result_.block.flags = 0;
+  advance_block();
+  execute_trade(0, 1, 100);
+  advance_block();
+  execute_trade(0, 1, 100);
+  reported_balances_[0] = Money(1);
+  advance_block();
+  checker_->finish(false);
+  EXPECT_EQ(findings_.get_violation_count(), 0);
+  EXPECT_EQ(findings_.get_count("updates_recomputed"), 2);
+  EXPECT_EQ(findings_.get_count("blocks_not_recomputed"), 1);
+  checker_->finish(true);
+  EXPECT_THAT(findings_.get_messages(), testing::ElementsAre(testing::HasSubstr("block 1 has protocol version 1")));
+}
+
 TEST_P(PlantedTrade, WithdrawalGatedWithoutBadDebt) {
-  if (is_planted()) refuse_order(0, Withdraw{one_usd}, TradingRefusal::withdrawals_gated);
+  if (is_planted()) refuse_order(0, make_withdrawal(1), TradingRefusal::withdrawals_gated);
   end_block();
   expect_violation_if_planted("for trader 0, expected outcome 0");
 }
 
 TEST_P(PlantedTrade, IdBetweenThoseOfACounterCalledTooOld) {
   use_odd_ids();
-  refuse_order(0, PlaceOrder{is_planted() ? 10U : 11U, 0, Side::buy, 9'000, 20},
+  refuse_order(0, PlaceOrder{is_planted() ? 10U : 11U, 0, Side::buy, Price(9'000), Size(20)},
                TradingRefusal::client_order_id_too_old);
   end_block();
   expect_violation_if_planted("for trader 0, expected outcome 200");
@@ -210,7 +236,7 @@ TEST_P(PlantedTrade, IdBetweenThoseOfACounterCalledTooOld) {
 
 TEST_P(PlantedTrade, HashedIdCalledTooOldBeforeAnyIsForgotten) {
   const auto make_hashed_order = [](uint64_t index) {
-    return PlaceOrder{(uint64_t{1} << 62) + 2 * index, 0, Side::buy, 9'000, 20, TimeInForce::ioc};
+    return PlaceOrder{(uint64_t{1} << 62) + 2 * index, 0, Side::buy, Price(9'000), Size(20), TimeInForce::ioc};
   };
   for (uint64_t index = 1; index <= (is_planted() ? 200 : 400); ++index) apply_order(0, make_hashed_order(index));
   refuse_order(0, make_hashed_order(500), TradingRefusal::client_order_id_too_old);
@@ -220,7 +246,7 @@ TEST_P(PlantedTrade, HashedIdCalledTooOldBeforeAnyIsForgotten) {
 
 TEST_P(PlantedTrade, RecentIdCalledTooOld) {
   use_odd_ids();
-  refuse_order(0, PlaceOrder{is_planted() ? 390U : 11U, 0, Side::buy, 9'000, 20},
+  refuse_order(0, PlaceOrder{is_planted() ? 390U : 11U, 0, Side::buy, Price(9'000), Size(20)},
                TradingRefusal::client_order_id_too_old);
   end_block();
   expect_violation_if_planted("for trader 0, expected outcome 200");

@@ -29,8 +29,8 @@ void add_secrets(const AccountUpdate& update, PatternSet& secrets) {
   secrets.insert(read_pattern(update.salt.data()));
   for (const TradingEvent& event : update.events) {
     if (const auto* accepted = std::get_if<OrderAcceptedEvent>(&event))
-      secrets.emplace(accepted->order.price, accepted->order.size);
-    if (const auto* fill = std::get_if<FillEvent>(&event)) secrets.emplace(fill->price, fill->size);
+      secrets.emplace(accepted->order.price.value, accepted->order.size.value);
+    if (const auto* fill = std::get_if<FillEvent>(&event)) secrets.emplace(fill->price.value, fill->size.value);
   }
 }
 

@@ -5,11 +5,6 @@ namespace {
 
 constexpr Height stream_lifetime_blocks = 40;
 
-bool is_named_cancel(const AccountOperation& operation) {
-  const auto* action = std::get_if<TradingAction>(&operation);
-  return action != nullptr && std::holds_alternative<CancelOrder>(*action);
-}
-
 // Without streams, a trader's actions are numbered by the time of sending.
 uint64_t get_sequence(const OrderRecord& record) {
   return record.stream.sequence != 0 ? record.stream.sequence : record.intended_time_us;

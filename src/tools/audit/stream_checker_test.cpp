@@ -5,6 +5,7 @@
 namespace tuvalo::audit {
 namespace {
 
+using protocol::CancelAll;
 using testing::ElementsAre;
 using testing::HasSubstr;
 

@@ -70,10 +70,11 @@ Result<> report_findings(const audit::Findings& findings, size_t node_count, std
   }
   const uint64_t recomputed_count = findings.get_count("updates_recomputed");
   const uint64_t skipped_count = findings.get_count("updates_not_recomputed");
-  if (skipped_count > 0) {
+  if (findings.get_count("blocks_not_recomputed") > 0) {
     return make_error(
-        "check inconclusive: a result differs from the recomputed one, and the histories lack inputs that could "
-        "explain it. {} of {} account updates were recomputed. Name the history of every run with --history",
+        "check inconclusive: a result differs from the recomputed one, which a missing history or an earlier protocol "
+        "version could explain (see the note). {} of {} account updates were recomputed. Name the history of every run "
+        "with --history",
         recomputed_count, recomputed_count + skipped_count);
   }
   output << fmt::format(

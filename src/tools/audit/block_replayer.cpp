@@ -1,0 +1,179 @@
+#include "audit/block_replayer.hpp"
+
+#include <algorithm>
+
+namespace tuvalo::audit {
+namespace {
+
+template <class T>
+Objection find_difference(std::string_view name, const std::vector<T>& expected, const std::vector<T>& actual) {
+  if (expected == actual) return std::nullopt;
+  const auto [left, right] = std::ranges::mismatch(expected, actual);
+  return fmt::format("expected {} {} to be {}, got {}", name, left - expected.begin(),
+                     left == expected.end() ? "absent" : format_value(*left),
+                     right == actual.end() ? "none" : format_value(*right));
+}
+
+std::set<MarketId> list_filled_markets(const std::vector<TradingEvent>& events) {
+  std::set<MarketId> markets;
+  for (const TradingEvent& event : events) {
+    if (const auto* fill = std::get_if<FillEvent>(&event)) markets.insert(fill->market);
+  }
+  return markets;
+}
+
+}  // namespace
+
+BlockReplayer::BlockReplayer(const Genesis& genesis, const InitialAccounts& accounts)
+    : model_(genesis.markets, accounts.trader_count),
+      account_indexes_(accounts.trader_count),
+      fill_counts_(accounts.trader_count),
+      expected_updates_(accounts.trader_count) {
+  for (reference::AccountIndex account = 0; account < accounts.trader_count; ++account) {
+    traders_.push_back(accounts.registration_order.empty() ? account : accounts.registration_order.at(account));
+    account_indexes_.at(traders_.back()) = account;
+    model_.deposit(account, accounts.balance);
+  }
+  model_.events.clear();
+}
+
+BlockReplayer::ExpectedUpdate& BlockReplayer::get_expected_update(TraderIndex trader) {
+  ExpectedUpdate& expected = expected_updates_[trader];
+  if (!std::exchange(expected.is_present, true)) updated_traders_.push_back(trader);
+  return expected;
+}
+
+void BlockReplayer::collect_events() {
+  for (const auto& [account, event] : model_.events) {
+    const TraderIndex trader = traders_[account];
+    ExpectedUpdate& expected = get_expected_update(trader);
+    expected.events.push_back(event);
+    if (!has_fill_numbers_ || !std::holds_alternative<FillEvent>(event)) continue;
+    ++fill_counts_[trader];
+    if (expected.first_fill_number == 0) expected.first_fill_number = fill_counts_[trader];
+  }
+  model_.events.clear();
+}
+
+Objection BlockReplayer::apply_public_result(const PublicResult& result) {
+  if (result.is_epoch_start) model_.take_collected_fees();
+  for (const auto& [market, parameters] : result.market_changes) {
+    if (market > model_.get_market_count()) return fmt::format("market {} changed before it was listed", market);
+    market == model_.get_market_count() ? model_.add_market(parameters) : model_.update_market(market, parameters);
+  }
+  for (const auto& [market, state, price] : result.market_states) {
+    if (market >= model_.get_market_count() || !model_.set_market_state(market, state, price.value))
+      return fmt::format("market {} cannot become {} at the price {}", market, get_name(state), price);
+  }
+  if (result.insurance_deposit.value != 0 && model_.deposit(std::nullopt, result.insurance_deposit.value))
+    return fmt::format("the insurance fund cannot take the deposit {}", result.insurance_deposit);
+  for (const auto& [market, price] : result.oracle_prices) {
+    if (market >= model_.get_market_count() || model_.set_oracle_price(market, price.value))
+      return fmt::format("market {} cannot take the price {}", market, price);
+  }
+  return std::nullopt;
+}
+
+// Attestations are encrypted, so only the updates show in which block a deposit is credited.
+Objection BlockReplayer::apply_deposits(std::span<const UpdateRecord* const> updates) {
+  for (const UpdateRecord* record : updates) {
+    for (const TradingEvent& event : record->update.events) {
+      const auto* deposit = std::get_if<DepositEvent>(&event);
+      if (deposit == nullptr) continue;
+      if (requested_deposits_.extract({record->trader, deposit->amount.value}).empty())
+        return fmt::format("trader {} was credited {}, which no history deposited", record->trader, deposit->amount);
+      model_.deposit(account_indexes_[record->trader], deposit->amount.value);
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<Refusal> BlockReplayer::apply_withdrawal(const ExecutedOrder& order, const Withdraw& request) {
+  if (request.amount < protocol::min_withdrawal) return ActionRefusal::below_min_withdrawal;
+  if (request.destination == protocol::ExternalAddress{}) return ActionRefusal::invalid_destination;
+  // The queue of withdrawals is not modelled, so this refusal is taken from the update.
+  if (order.reported_refusal == Refusal(ActionRefusal::withdrawal_queue_full)) return order.reported_refusal;
+  if (const auto refusal = model_.withdraw(account_indexes_[order.trader], request.amount.value)) return *refusal;
+  get_expected_update(order.trader).withdrawals.push_back(request);
+  return std::nullopt;
+}
+
+std::optional<Refusal> BlockReplayer::apply_operation(const ExecutedOrder& order, uint64_t time_ms) {
+  if (order.reported_refusal == Refusal(ActionRefusal::skipped)) return order.reported_refusal;  // See StreamChecker.
+  if (!order.action) return order.reported_refusal;
+  if (time_ms > order.expiry_time_ms) return ActionRefusal::expired;
+  if (const auto* request = std::get_if<Withdraw>(&*order.action)) return apply_withdrawal(order, *request);
+  const auto* action = std::get_if<TradingAction>(&*order.action);
+  if (action == nullptr) throw std::runtime_error("a history holds a change of keys, which is not modelled");
+  const reference::AccountIndex account = account_indexes_[order.trader];
+  // Which old gaps between its ids an account has closed is not modelled.
+  const auto* placement = std::get_if<PlaceOrder>(action);
+  if (order.reported_refusal == Refusal(TradingRefusal::client_order_id_too_old) && placement != nullptr &&
+      model_.may_be_too_old(account, placement->client_order_id))
+    return order.reported_refusal;
+  return model_.apply(account, *action);
+}
+
+void BlockReplayer::apply_order(const ExecutedOrder& order, uint64_t time_ms) {
+  ExpectedUpdate& expected = get_expected_update(order.trader);
+  const auto first_event_index = static_cast<uint32_t>(expected.events.size());
+  const std::optional<Refusal> refusal = apply_operation(order, time_ms);
+  collect_events();
+  expected.outcomes.push_back({order.id, order.position, refusal, first_event_index,
+                               static_cast<uint32_t>(expected.events.size()) - first_event_index});
+}
+
+Objection BlockReplayer::compare_update(TraderIndex trader, const AccountUpdate& update) {
+  const ExpectedUpdate& expected = get_expected_update(trader);
+  if (Objection difference = find_difference("outcome", expected.outcomes, update.outcomes)) return difference;
+  if (const size_t count = expected.events.size();
+      count < update.events.size() && std::ranges::equal(expected.events, std::span(update.events).first(count)))
+    return fmt::format("event {} is {}, but no order or liquidation causes it", count,
+                       format_value(update.events[count]));
+  if (Objection difference = find_difference("event", expected.events, update.events)) return difference;
+
+  std::vector<Withdraw> withdrawals;
+  for (const auto& [id, amount, destination] : update.withdrawals) withdrawals.push_back({amount, destination});
+  if (Objection difference = find_difference("withdrawal", expected.withdrawals, withdrawals)) return difference;
+
+  const reference::AccountIndex account = account_indexes_[trader];
+  if (const Money balance = reference::to_money(model_.get_balance(account)); balance != update.balance)
+    return fmt::format("expected the balance {}, got {}", balance, update.balance);
+  if (expected.first_fill_number != update.first_fill_number)
+    return fmt::format("expected first_fill_number to be {}, got {}", expected.first_fill_number,
+                       update.first_fill_number);
+
+  std::vector<PositionUpdate> positions;
+  for (const MarketId market : list_filled_markets(expected.events)) {
+    const reference::Holding& holding = model_.get_holding(account, market);
+    positions.push_back(
+        {market, Size(static_cast<int64_t>(holding.size)), reference::to_money(holding.entry_notional)});
+  }
+  return find_difference("position", positions, update.positions);
+}
+
+Objection BlockReplayer::replay_block(const PublishedResult& result, std::span<const ExecutedOrder> orders,
+                                      std::span<const UpdateRecord* const> updates) {
+  for (const TraderIndex trader : std::exchange(updated_traders_, {})) expected_updates_[trader] = {};
+  has_fill_numbers_ = result.block.get_version() >= protocol::fill_number_version;
+  model_.begin_block(result.block.height, result.block.time_ms);
+  if (Objection objection = apply_public_result(result.public_result)) return objection;
+  if (Objection objection = apply_deposits(updates)) return objection;
+  collect_events();
+  for (const ExecutedOrder& order : orders) apply_order(order, result.block.time_ms);
+  model_.end_block();
+  collect_events();
+
+  std::vector<protocol::FundingRate> rates;
+  for (const auto& [market, rate_ppb] : std::exchange(model_.funding_rates_ppb, {}))
+    rates.push_back({market, rate_ppb});
+  if (Objection difference = find_difference("funding rate", rates, result.public_result.funding_rates))
+    return difference;
+  for (const UpdateRecord* record : updates) {
+    if (const Objection objection = compare_update(record->trader, record->update))
+      return fmt::format("for trader {}, {}", record->trader, *objection);
+  }
+  return std::nullopt;
+}
+
+}  // namespace tuvalo::audit

@@ -1,0 +1,64 @@
+// Executes blocks on the reference model, in the order that protocol/public_result.hpp gives, and compares the
+// accounts' updates with the model's.
+#pragma once
+
+#include "audit/stream_checker.hpp"
+#include "reference/model.hpp"
+
+namespace tuvalo::audit {
+
+struct InitialAccounts {
+  uint32_t trader_count = 0;
+  int64_t balance = 0;
+  std::vector<TraderIndex> registration_order{};  // Empty if it is ascending.
+};
+
+// How a block differs from the recomputed one.
+using Objection = std::optional<std::string>;
+
+class BlockReplayer {
+ public:
+  BlockReplayer(const Genesis& genesis, const InitialAccounts& accounts);
+
+  void add_requested_deposit(const DepositRecord& deposit) {
+    requested_deposits_.emplace(deposit.trader, deposit.amount);
+  }
+  // `orders` are in execution order. After an objection the model's state is not the chain's.
+  Objection replay_block(const PublishedResult& result, std::span<const ExecutedOrder> orders,
+                         std::span<const UpdateRecord* const> updates);
+
+  // The traders for which the last block has an update.
+  const std::vector<TraderIndex>& get_updated_traders() const { return updated_traders_; }
+  bool is_due_for_backstop(TraderIndex trader) const { return model_.is_due_for_backstop(account_indexes_[trader]); }
+
+ private:
+  struct ExpectedUpdate {
+    bool is_present = false;
+    std::vector<OrderOutcome> outcomes;
+    std::vector<TradingEvent> events;
+    std::vector<Withdraw> withdrawals;
+    uint64_t first_fill_number = 0;
+  };
+
+  ExpectedUpdate& get_expected_update(TraderIndex trader);
+  void collect_events();
+  Objection apply_public_result(const PublicResult& result);
+  Objection apply_deposits(std::span<const UpdateRecord* const> updates);
+  std::optional<Refusal> apply_withdrawal(const ExecutedOrder& order, const Withdraw& request);
+  std::optional<Refusal> apply_operation(const ExecutedOrder& order, uint64_t time_ms);
+  void apply_order(const ExecutedOrder& order, uint64_t time_ms);
+  Objection compare_update(TraderIndex trader, const AccountUpdate& update);
+
+  reference::Model model_;
+  std::vector<reference::AccountIndex> account_indexes_;  // By trader.
+  std::vector<TraderIndex> traders_;                      // By account.
+  std::vector<uint64_t> fill_counts_;                     // By trader, of the fills that have numbers.
+  std::multiset<std::pair<TraderIndex, int64_t>> requested_deposits_;
+
+  // Of the current block.
+  bool has_fill_numbers_ = false;
+  std::vector<ExpectedUpdate> expected_updates_;  // By trader.
+  std::vector<TraderIndex> updated_traders_;
+};
+
+}  // namespace tuvalo::audit
