@@ -145,6 +145,7 @@ TEST(AuditTest, CopyOfARegistrationIsNotAnotherClientsOrder) {
     Findings findings;
     FillChecker checker({}, {1, initial_balance}, findings);
     PublishedResult result{};
+    result.block.flags = 2 * (protocol::latest_protocol_version - 1);
     result.block.height = 1;
     result.certificate.header.order_count = 2;
     checker.check_block(result, {}, {}, {.presented = {{Hash{1}, 1}, {is_copy ? Hash{1} : Hash{2}, 1}}});
