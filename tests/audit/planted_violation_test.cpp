@@ -98,15 +98,15 @@ class RecordedRun {
     if (body && target.starts_with("/v1/raw/blocks")) {
       auto blocks = decode_value<std::vector<FullBlock>>(*body);
       std::erase_if(blocks,
-                    [&](const auto& full) { return full.block.height < evidence.first_body_heights.at(index); });
+                    [&](const auto& full) { return full.block->height.value < evidence.first_body_heights.at(index); });
       std::ranges::for_each(blocks, evidence.edit_bodies);
       return encode_values(blocks);
     }
     if (!body || !target.starts_with("/v1/raw/results")) return body;
     auto results = decode_value<std::vector<PublishedResult>>(*body);
-    std::erase_if(results, [&](const auto& result) { return result.block.height > evidence.last_served_height; });
+    std::erase_if(results, [&](const auto& result) { return result.get_height() > evidence.last_served_height; });
     if (index > 0) return encode_values(results);
-    const auto is_missing = [&](const auto& result) { return result.block.height == evidence.missing_height; };
+    const auto is_missing = [&](const auto& result) { return result.get_height() == evidence.missing_height; };
     results.erase(std::ranges::find_if(results, is_missing), results.end());
     std::ranges::for_each(results, evidence.edit_result);
     return encode_values(results);
@@ -115,7 +115,7 @@ class RecordedRun {
   std::filesystem::path write_history(const HeightRecords& records) const {
     std::string frame;
     const auto append_records = [&](const auto& list) {
-      for (const auto& record : list) write_value(frame, HistoryRecord(record));
+      for (const auto& record : list) frame += encode_values(HistoryRecord(record));
     };
     std::apply(
         [&](const auto&... lists) { (append_records(lists), ...); },
@@ -145,7 +145,7 @@ void expect_finality_violations(const RecordedRun& run) {
   expect_violation(run, "P1 .*fork: node-0", [](Evidence& evidence) {
     evidence.edit_result = [](PublishedResult& result) {
       ++result.block.proposer;
-      result.certificate.header.block_hash = compute_hash(result.block);
+      result.certificate.header.block_hash = recompute_hash(result.block);
     };
   });
   expect_violation(run, "P1 .*without a valid certificate", [](Evidence& evidence) {
@@ -265,8 +265,8 @@ void expect_promise_violations(const RecordedRun& run) {
       const auto results = run.get_node().read_range<PublishedResult>(
           "results", evidence.get_saved_order().saved_height - 12, 6, without_outputs);
       for (const PublishedResult& result : results) {
-        if (!result.block.is_epoch_tail())
-          evidence.get_saved_order().preconfirmation = {0, result.block.epoch, result.block.round};
+        if (!result.block.is_epoch_tail)
+          evidence.get_saved_order().preconfirmation = {0, result.block.epoch.value, result.block.round.value};
       }
     });
   }
@@ -274,14 +274,14 @@ void expect_promise_violations(const RecordedRun& run) {
   // block's round.
   const Block block =
       run.get_node().read_range<PublishedResult>("results", run.get_records().run.last_height, 1).at(0).block;
-  const LaneTip tip = block.lane_tips.at(0);
+  const LaneTip tip = block.payload.lane_tips.at(0);
   const auto promise_batches_after = [&](const Hash& digest) {
     return [&, digest](Evidence& evidence) {
-      evidence.records.promises.push_back({block.height, block.epoch, block.round, tip, {}});
+      evidence.records.promises.push_back({block.height.value, block.epoch.value, block.round.value, tip, {}});
       evidence.records.promises.push_back(
-          {block.height, block.epoch + 9, 0, {tip.lane, tip.sequence + 1, {1}}, digest});
+          {block.height.value, block.epoch.value + 9, 0, {tip.lane, tip.sequence + 1, {1}}, digest});
       evidence.records.promises.push_back(
-          {block.height, block.epoch, block.round, {tip.lane, tip.sequence + 2, {2}}, {1}});
+          {block.height.value, block.epoch.value, block.round.value, {tip.lane, tip.sequence + 2, {2}}, {1}});
     };
   };
   expect_violation(run, "P3 .*its leader promised batch", promise_batches_after(tip.digest));
@@ -290,8 +290,9 @@ void expect_promise_violations(const RecordedRun& run) {
     const Height height = evidence.get_saved_order().saved_height;
     const auto results = run.get_node().read_range<PublishedResult>("results", height, 12, without_outputs);
     evidence.records.promises.clear();
-    for (const LaneTip& later_tip : results.back().block.lane_tips)
-      evidence.records.promises.push_back({height, results[0].block.epoch, results[0].block.round, later_tip, {4}});
+    for (const LaneTip& later_tip : results.back().block.payload.lane_tips)
+      evidence.records.promises.push_back(
+          {height, results[0].block.epoch.value, results[0].block.round.value, later_tip, {4}});
   });
   Findings findings;
   run.run_audit(promise_batches_after({3}), findings);
@@ -373,24 +374,28 @@ void expect_privacy_violations(const RecordedRun& run) {
   const auto expect_leak = [&](const std::string& pattern, const auto& plant) {
     PublishedResult result = run.get_node().read_range<PublishedResult>("results", update.height.value, 1).at(0);
     FullBlock bodies = run.get_node().read_range<FullBlock>("blocks", update.height.value, 1).at(0);
-    std::erase_if(bodies.batches, [](const VerifiedBatch& batch) { return batch.entries.empty(); });
-    plant(result.outputs, bodies.batches.at(0));
+    std::erase_if(bodies.batches, [](const auto& entry) { return !entry.batch->body.has_entries(); });
+    const auto batch = std::make_shared<Batch>(*bodies.batches.at(0).batch);
+    plant(result.outputs, batch->body);
+    bodies.batches.at(0).batch = batch;
     const CertifiedBlock block{result, bodies};
     Findings findings;
     check_published_data(block, std::array{HeightRecords{.updates = {{0, update}}}}, findings);
     OutputRegistry().add_outputs(block.result, findings);
     EXPECT_THAT(findings.get_messages(), Contains(ContainsRegex(pattern)));
   };
-  expect_leak("P5 .*an envelope", [&](auto&, auto& batch) { std::ranges::copy(update.account, &batch.entries[0][3]); });
   expect_leak("P5 .*an envelope",
-              [&](auto&, auto& batch) { std::ranges::copy(update.account, &batch.witnesses.emplace_back().proof[3]); });
+              [&](auto&, auto& batch) { std::ranges::copy(update.account, &batch.orders.entries.entries[0][3]); });
+  expect_leak("P5 .*an envelope", [&](auto&, auto& batch) {
+    std::ranges::copy(update.account, &batch.orders.witnesses.emplace_back()[99]);
+  });
   expect_leak("P5 .*an output",
               [&](auto& outputs, auto&) { std::ranges::copy(update.account, &outputs[0].sealed_note[3]); });
   expect_leak("P5 .*not padded", [](auto& outputs, auto&) { outputs.resize(2); });
   expect_leak("P5 .*repeats", [](auto& outputs, auto&) { outputs[1].address = outputs[0].address; });
   expect_leak("P5 .*same session key", [](auto&, auto& batch) {
     batch.envelopes.resize(2);
-    batch.envelopes.back().commitment[0] ^= 1;
+    batch.envelopes.back()[envelope_commitment_offset] ^= 1;
   });
 }
 

@@ -38,7 +38,7 @@ void check_client_views(const HeightRecords& records, const ResultHeader& header
     if (result.block_hash != header.block_hash) {
       findings.add_violation(Promise::finality, "a client verified a block at height {} that the nodes have replaced",
                              result.height);
-    } else if (result.result_root != compute_hash(header)) {
+    } else if (result.result_root != recompute_hash(header)) {
       findings.add_violation(Promise::determinism, "a client verified another result at height {}", result.height);
     }
   }
@@ -125,7 +125,7 @@ class Auditor {
   }
 
   void link_blocks(Chunk& chunk) {
-    if (!chunk.empty() && chunk[0].block.result.block.height != cluster_.get_chain().size()) chunk.clear();
+    if (!chunk.empty() && chunk[0].block.result.get_height() != cluster_.get_chain().size()) chunk.clear();
     for (HeightData& data : chunk) {
       cluster_.append_block(data.block.result);
       data.block.arrivals = sequencer_.add_block(data.block.result, data.block.bodies);
@@ -138,7 +138,7 @@ class Auditor {
     Shard& shard = shards_[shard_index];
     shard.reading.run_in_order(index, [&] {
       for (HeightData& data : chunk)
-        data.records[shard_index] = shard.history.read_records(data.block.result.block.height);
+        data.records[shard_index] = shard.history.read_records(data.block.result.get_height());
     });
     shard.following.run_in_order(index, [&] {
       for (HeightData& data : chunk) shard.orders.add_block(data.block, data.records[shard_index], data.orders);
@@ -164,13 +164,13 @@ class Auditor {
     });
     recomputing_.run_in_order(index, [&] {
       for (HeightData& data : chunk) {
-        if (data.block.result.block.height > saved_height_) break;
+        if (data.block.result.get_height() > saved_height_) break;
         answers_.add_block(data.records, data.orders);
         fills_.check_block(data.block.result, data.orders, data.records, data.block.arrivals);
         order_count_ += data.orders.executed.size();
       }
       if (!chunk.empty() && std::chrono::steady_clock::now() >= progress_time_ + progress_interval)
-        print_progress(chunk.back().block.result.block.height);
+        print_progress(chunk.back().block.result.get_height());
     });
   }
 

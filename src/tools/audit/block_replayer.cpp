@@ -155,8 +155,8 @@ Objection BlockReplayer::compare_update(TraderIndex trader, const AccountUpdate&
 Objection BlockReplayer::replay_block(const PublishedResult& result, std::span<const ExecutedOrder> orders,
                                       std::span<const UpdateRecord* const> updates) {
   for (const TraderIndex trader : std::exchange(updated_traders_, {})) expected_updates_[trader] = {};
-  has_fill_numbers_ = result.block.get_version() >= protocol::fill_number_version;
-  model_.begin_block(result.block.height, result.block.time_ms);
+  has_fill_numbers_ = result.block.version >= protocol::fill_number_version;
+  model_.begin_block(result.get_height(), result.block.time_ms);
   if (Objection objection = apply_public_result(result.public_result)) return objection;
   if (Objection objection = apply_deposits(updates)) return objection;
   collect_events();

@@ -17,12 +17,6 @@ bool verify_signature(const Hash& key, const Hash& digest, const Signature& sign
          secp256k1_schnorrsig_verify(context, signature.data(), digest.data(), digest.size(), &parsed) == 1;
 }
 
-Hash compute_envelope_root(const VerifiedBatch& batch) {
-  std::vector<Hash> ids;
-  std::ranges::transform(batch.envelopes, std::back_inserter(ids), &Envelope::commitment);
-  return compute_merkle_root(std::move(ids));
-}
-
 }  // namespace
 
 Hash compute_tagged_hash(std::string_view tag, std::string_view data) {
@@ -51,10 +45,20 @@ Hash compute_merkle_root(std::vector<Hash> nodes) {
   return compute_tagged_hash("tuvalo/merkle-root", encode_values(leaf_count, nodes.empty() ? Hash{} : nodes[0]));
 }
 
+std::vector<Hash> list_order_ids(const Batch& batch) {
+  std::vector<Hash> ids;
+  for (const crypto::MaskedEnvelope& envelope : batch.body.envelopes)
+    std::ranges::copy(std::span(envelope).subspan<envelope_commitment_offset, sizeof(Hash)>(),
+                      ids.emplace_back().begin());
+  for (const crypto::SealedWitness& witness : batch.body.orders.witnesses)
+    ids.push_back(std::bit_cast<crypto::Witness>(witness).commitment);
+  return ids;
+}
+
 bool matches_header(const PublishedResult& result, Height height) {
   const ResultHeader& header = result.certificate.header;
-  return header.height == height && result.block.height == height && header.epoch == result.block.epoch &&
-         header.time_ms == result.block.time_ms && header.block_hash == compute_hash(result.block) &&
+  return header.height.value == height && result.get_height() == height && header.epoch == result.block.epoch &&
+         header.time_ms == result.block.time_ms && header.block_hash == recompute_hash(result.block) &&
          header.public_hash == compute_tagged_hash("tuvalo/public-result", encode_values(result.public_result));
 }
 
@@ -72,28 +76,31 @@ bool has_certified_batches(const FullBlock& bodies, const PublishedResult& resul
   for (const LaneTip& tip : parent_tips) tips[tip.lane] = tip.digest;
   std::string verdicts;
   uint64_t order_count = 0;
-  for (const VerifiedBatch& batch : bodies.batches) {
-    order_count += batch.envelopes.size() + batch.entries.size();
-    if (batch.entries.empty() && compute_envelope_root(batch) != batch.header.witness_hash) return false;
-    if (std::exchange(tips[batch.header.lane], compute_hash(batch.header)) != batch.header.previous_digest)
+  for (const auto& [batch, verdict] : bodies.batches) {
+    const BatchHeader& header = batch->header;
+    order_count += batch->body.get_order_count();
+    if (!batch->body.has_entries() && compute_merkle_root(list_order_ids(*batch)) != header.body.witness_hash)
       return false;
-    write_value(verdicts, batch.invalid_indexes);
+    if (std::exchange(tips[header.lane], recompute_hash(header)) != header.previous_digest) return false;
+    verdicts += encode_values(verdict);
   }
   const ResultHeader& header = result.certificate.header;
   return order_count == header.order_count && compute_tagged_hash("tuvalo/verdicts", verdicts) == header.verdict_hash &&
-         tips.size() == result.block.lane_tips.size() &&
-         std::ranges::all_of(result.block.lane_tips, [&](const LaneTip& tip) { return tips[tip.lane] == tip.digest; });
+         tips.size() == result.block.payload.lane_tips.size() &&
+         std::ranges::all_of(result.block.payload.lane_tips,
+                             [&](const LaneTip& tip) { return tips[tip.lane] == tip.digest; });
 }
 
-ValidatorSets::ValidatorSets(const Genesis& genesis) : chain_id_(compute_hash(genesis)), sets_(1) {
-  for (const GenesisValidator& validator : genesis.validators) {
-    sets_[0].push_back({static_cast<uint16_t>(sets_[0].size()), "", validator.stake, validator.consensus_key});
+ValidatorSets::ValidatorSets(const Genesis& genesis) : chain_id_(recompute_hash(genesis)), sets_(1) {
+  for (const protocol::GenesisValidator& validator : genesis.validators) {
+    sets_[0].push_back(
+        {static_cast<uint16_t>(sets_[0].size()), "", validator.stake, validator.descriptor.consensus_key});
   }
 }
 
 bool ValidatorSets::add_epoch(const EpochProof& proof) {
   const ResultHeader& header = proof.certificate.header;
-  if (proof.info.epoch != sets_.size() || header.epoch + 1 != proof.info.epoch ||
+  if (proof.info.epoch.value != sets_.size() || header.epoch + 1 != proof.info.epoch ||
       header.next_epoch_hash != compute_tagged_hash("tuvalo/epoch", encode_values(proof.info)) ||
       !verify_result(proof.certificate, 2)) {
     return false;
@@ -105,21 +112,22 @@ bool ValidatorSets::add_epoch(const EpochProof& proof) {
 bool ValidatorSets::verify_result(const ResultCertificate& certificate, int third_count) const {
   const ResultHeader& header = certificate.header;
   const std::string statement =
-      encode_values(chain_id_, header.epoch, header.height, header.block_hash, compute_hash(header));
-  return verify_signatures(header.epoch, compute_tagged_hash("tuvalo/result-vote", statement), certificate.signatures,
-                           third_count);
+      encode_values(chain_id_, header.epoch, header.height, header.block_hash, recompute_hash(header));
+  return verify_signatures(header.epoch.value, compute_tagged_hash("tuvalo/result-vote", statement),
+                           certificate.signatures, third_count);
 }
 
 bool ValidatorSets::verify_quorum(const QuorumCertificate& certificate) const {
-  const std::string statement = encode_values(chain_id_, certificate.epoch, certificate.round, certificate.block_hash);
-  return verify_signatures(certificate.epoch, compute_tagged_hash("tuvalo/vote", statement), certificate.signatures, 2);
+  const protocol::VoteStatement& vote = certificate.statement;
+  const std::string statement = encode_values(chain_id_, vote.epoch, vote.round, vote.block_hash);
+  return verify_signatures(vote.epoch.value, compute_tagged_hash("tuvalo/vote", statement), certificate.signatures, 2);
 }
 
 bool ValidatorSets::verify_signatures(uint32_t epoch, const Hash& digest,
                                       const std::vector<ValidatorSignature>& signatures, int third_count) const {
   if (epoch >= sets_.size()) return false;
   __int128 total_stake = 0;
-  for (const ValidatorInfo& validator : sets_[epoch]) total_stake += validator.stake;
+  for (const ValidatorInfo& validator : sets_[epoch]) total_stake += validator.stake.value;
   __int128 signed_stake = 0;
   int previous_signer = -1;
   for (const auto& [signer, signature] : signatures) {
@@ -128,7 +136,7 @@ bool ValidatorSets::verify_signatures(uint32_t epoch, const Hash& digest,
         !verify_signature(member->consensus_key, digest, signature)) {
       return false;
     }
-    signed_stake += member->stake;
+    signed_stake += member->stake.value;
   }
   return 3 * signed_stake > third_count * total_stake;
 }

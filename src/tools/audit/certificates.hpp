@@ -8,12 +8,21 @@ namespace tuvalo::audit {
 Hash compute_tagged_hash(std::string_view tag, std::string_view data);
 Hash compute_merkle_root(std::vector<Hash> nodes);
 
-inline Hash compute_hash(const Genesis& value) { return compute_tagged_hash("tuvalo/genesis", encode_values(value)); }
-inline Hash compute_hash(const Block& value) { return compute_tagged_hash("tuvalo/block", encode_values(value)); }
-inline Hash compute_hash(const BatchHeader& value) { return compute_tagged_hash("tuvalo/batch", encode_values(value)); }
-inline Hash compute_hash(const ResultHeader& value) {
+inline Hash recompute_hash(const Genesis& value) { return compute_tagged_hash("tuvalo/genesis", encode_values(value)); }
+inline Hash recompute_hash(const Block& value) { return compute_tagged_hash("tuvalo/block", encode_values(value)); }
+inline Hash recompute_hash(const BatchHeader& value) {
+  return compute_tagged_hash("tuvalo/batch", encode_values(value));
+}
+inline Hash recompute_hash(const ResultHeader& value) {
   return compute_tagged_hash("tuvalo/result", encode_values(value));
 }
+
+// The offsets in an order of protocol version 1.
+inline constexpr size_t envelope_key_offset = 20;
+inline constexpr size_t envelope_commitment_offset = 60;
+
+// From the batch's envelopes or witnesses.
+std::vector<Hash> list_order_ids(const Batch& batch);
 
 // Whether the block and the public result are those that the certificate's header names, at `height`.
 bool matches_header(const PublishedResult& result, Height height);

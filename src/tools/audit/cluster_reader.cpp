@@ -12,7 +12,7 @@ namespace {
 constexpr uint64_t max_range_count = 1024;
 
 ChainEntry make_entry(const PublishedResult& result) {
-  return {result.certificate.header.block_hash, compute_hash(result.certificate.header), result.block.time_ms};
+  return {result.certificate.header.block_hash, recompute_hash(result.certificate.header), result.block.time_ms};
 }
 
 // Returns the parameter `batches` of /v1/raw/witnesses, which is empty if no batch lacks its witnesses.
@@ -21,8 +21,8 @@ std::string format_lacking_batches(const FullBlock& bodies, Height height) {
   for (size_t first = 0, item_count = 0; first < bodies.batches.size() && item_count < 128; first += 64) {
     uint64_t mask = 0;
     for (size_t index = first; index < std::min(first + 64, bodies.batches.size()); ++index) {
-      const VerifiedBatch& batch = bodies.batches[index];
-      if (batch.witnesses.size() != batch.entries.size()) mask |= uint64_t{1} << (index - first);
+      const crypto::SealedOrders& orders = bodies.batches[index].batch->body.orders;
+      if (orders.witnesses.size() != orders.entries.entries.size()) mask |= uint64_t{1} << (index - first);
     }
     if (mask != 0) text += fmt::format("{}{}.{}.{:x}", item_count++ > 0 ? "," : "", height, first, mask);
   }
@@ -30,12 +30,14 @@ std::string format_lacking_batches(const FullBlock& bodies, Height height) {
 }
 
 // Returns whether a batch names these witnesses.
-bool attach_witnesses(FullBlock& bodies, const std::vector<Witness>& witnesses) {
+bool attach_witnesses(FullBlock& bodies, const std::vector<crypto::SealedWitness>& witnesses) {
   const Hash hash = compute_tagged_hash("tuvalo/batch-witnesses", view_element_bytes(witnesses));
   bool is_named = false;
-  for (VerifiedBatch& batch : bodies.batches) {
-    if (batch.header.witness_hash != hash) continue;
-    batch.witnesses = witnesses;
+  for (auto& [batch, verdict] : bodies.batches) {
+    if (batch->header.body.witness_hash != hash) continue;
+    auto completed = std::make_shared<Batch>(*batch);
+    completed->body.orders.witnesses = witnesses;
+    batch = std::move(completed);
     is_named = true;
   }
   return is_named;
@@ -49,9 +51,9 @@ ClusterReader::ClusterReader(const std::vector<Node>& nodes, const Hash& chain_i
   for (const Node& node : nodes) views_.emplace_back().node = node;
   wait_for_nodes(saved_height, catch_up_timeout);
   read_validator_sets(chain_id);
-  Block genesis_block{};
-  genesis_block.parent.block_hash = chain_id;
-  chain_.push_back({compute_hash(genesis_block), chain_id});
+  Block genesis_block{.version = protocol::first_protocol_version};
+  genesis_block.parent.statement.block_hash = chain_id;
+  chain_.push_back({recompute_hash(genesis_block), chain_id});
   run_parallel(views_.size(), views_.size(),
                [&](size_t index) { try_node(views_[index], [&] { find_first_body(views_[index]); }); });
 }
@@ -156,7 +158,8 @@ bool ClusterReader::verify_result(const PublishedResult& result, Height height, 
     return false;
   }
   const QuorumCertificate& parent = result.block.parent;
-  if (parent.round > 0 && (parent.epoch != result.block.epoch || !validator_sets_->verify_quorum(parent))) {
+  if (parent.statement.round.value > 0 &&
+      (parent.statement.epoch != result.block.epoch || !validator_sets_->verify_quorum(parent))) {
     findings_.add_violation(Promise::safe_halt, "block {} extends a block without votes from a quorum", height);
   }
   return true;
@@ -178,9 +181,9 @@ std::optional<PublishedResult> ClusterReader::read_result(
 }
 
 std::optional<FullBlock> ClusterReader::read_bodies(const PublishedResult& result) {
-  const Height height = result.block.height;
+  const Height height = result.get_height();
   const auto is_parent = [&](const PublishedResult& parent, const Node&) {
-    return compute_hash(parent.block) == result.block.parent.block_hash;
+    return recompute_hash(parent.block) == result.block.parent.statement.block_hash;
   };
   std::optional<FullBlock> bodies;
   for (size_t offset = 0; offset < views_.size() && !bodies; ++offset) {
@@ -190,7 +193,7 @@ std::optional<FullBlock> ClusterReader::read_bodies(const PublishedResult& resul
       auto blocks = view.node.read_range<FullBlock>("blocks", height, 1);
       const auto parent = blocks.empty() ? std::nullopt : read_result(height - 1, without_outputs, is_parent);
       if (!parent) return;
-      if (has_certified_batches(blocks[0], result, parent->block.lane_tips)) {
+      if (has_certified_batches(blocks[0], result, parent->block.payload.lane_tips)) {
         bodies = std::move(blocks[0]);
       } else {
         findings_.add_violation(Promise::finality, "{} serves orders that are not those of block {}", view.node.name,
@@ -211,7 +214,8 @@ bool ClusterReader::read_witnesses(FullBlock& bodies, Height height) {
   for (NodeView& view : std::views::reverse(views_)) {
     if (lacking.empty()) break;
     try_node(view, [&] {
-      for (const auto& witnesses : view.node.read_items<std::vector<Witness>>("/v1/raw/witnesses?batches=" + lacking)) {
+      for (const auto& witnesses :
+           view.node.read_items<std::vector<crypto::SealedWitness>>("/v1/raw/witnesses?batches=" + lacking)) {
         if (attach_witnesses(bodies, witnesses)) continue;
         findings_.add_violation(Promise::finality, "{} serves witnesses that are not those of block {}", view.node.name,
                                 height);
@@ -238,9 +242,9 @@ void ClusterReader::append_block(const PublishedResult& result) {
   const Block& block = result.block;
   const ChainEntry& parent = chain_.back();
   // Only the first block of an epoch has a parent certificate without votes.
-  const bool is_epoch_start = std::exchange(is_at_boundary_, block.next_epoch.has_value());
-  if (block.parent.block_hash != parent.block_hash || is_epoch_start != (block.parent.round == 0) ||
-      block.time_ms < parent.time_ms) {
+  const bool is_epoch_start = std::exchange(is_at_boundary_, block.payload.next_epoch.has_value());
+  if (block.parent.statement.block_hash != parent.block_hash ||
+      is_epoch_start != (block.parent.statement.round.value == 0) || block.time_ms < parent.time_ms) {
     findings_.add_violation(Promise::finality, "the certified block {} does not extend its predecessor", block.height);
   } else if (result.certificate.header.previous_root != parent.result_root) {
     findings_.add_violation(Promise::determinism, "the certified result {} does not extend its predecessor",

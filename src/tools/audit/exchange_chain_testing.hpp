@@ -52,19 +52,18 @@ class ExchangeChain {
       EXPECT_TRUE(exchange_.deposit(exchange_.add_account(), protocol::Money(initial_balance)));
   }
 
-  Genesis get_genesis() const { return decode_value<Genesis>(encode_values(genesis_)); }
+  const Genesis& get_genesis() const { return genesis_; }
 
  protected:
   void begin_block(uint64_t elapsed_ms) {
     ++result_.block.height;
     result_.block.time_ms += elapsed_ms;
-    result_.block.flags = 2 * (protocol::latest_protocol_version - 1);
     result_.public_result = {};
-    if (result_.block.height == 1) result_.public_result.insurance_deposit = Money(initial_balance / 10);
+    if (result_.get_height() == 1) result_.public_result.insurance_deposit = Money(initial_balance / 10);
     updates_.clear();
     orders_.clear();
     collected_count_ = 0;
-    exchange_.begin_block(result_.block.height, result_.block.time_ms);
+    exchange_.begin_block(result_.get_height(), result_.block.time_ms);
     collect_events();
   }
 

@@ -15,7 +15,7 @@ constexpr int first_modelled_version = 3;
 
 uint64_t count_unknown_orders(const PublishedResult& result, const BlockOrders& orders) {
   // Without the bodies a copy looks like another client's order, but only the latter leaves a gap in the positions.
-  const bool has_positions = orders.is_pruned && result.block.get_version() > 1 && !orders.executed.empty();
+  const bool has_positions = orders.is_pruned && result.block.version > 1 && !orders.executed.empty();
   const uint64_t total_count =
       has_positions ? orders.executed.back().position + 1 : result.certificate.header.order_count;
   return total_count - std::min(total_count, orders.known_envelope_count);
@@ -78,11 +78,11 @@ void FillChecker::find_missing_inputs(uint64_t unknown_envelope_count, std::span
 
 // The state that such a block leaves may differ from the model's, even if its updates do not.
 void FillChecker::note_old_version(const PublishedResult& result, size_t update_count) {
-  if (result.block.get_version() >= first_modelled_version) return;
+  if (result.block.version >= first_modelled_version) return;
   old_update_count_ += update_count;
   if (old_version_.empty() && (update_count > 0 || !result.public_result.oracle_prices.empty())) {
     old_version_ = fmt::format("block {} has protocol version {}, and the audit has the trading rules of version {}",
-                               height_, result.block.get_version(), first_modelled_version);
+                               height_, result.block.version, first_modelled_version);
   }
 }
 
@@ -137,7 +137,7 @@ void FillChecker::count_events(std::span<const UpdateRecord* const> updates) {
 
 void FillChecker::check_block(const PublishedResult& result, const BlockOrders& orders,
                               std::span<const HeightRecords> records, const BlockArrivals& arrivals) {
-  height_ = result.block.height;
+  height_ = result.get_height();
   const std::vector<const UpdateRecord*> updates = collect_records(records);
   if (stop_cause_.empty()) {
     find_missing_inputs(count_unknown_orders(result, orders) - count_setup_copies(orders, arrivals), updates);

@@ -145,12 +145,11 @@ TEST(AuditTest, CopyOfARegistrationIsNotAnotherClientsOrder) {
     Findings findings;
     FillChecker checker({}, {1, initial_balance}, findings);
     PublishedResult result{};
-    result.block.flags = 2 * (protocol::latest_protocol_version - 1);
-    result.block.height = 1;
+    result.block.height.value = 1;
     result.certificate.header.order_count = 2;
     checker.check_block(result, {}, {}, {.presented = {{Hash{1}, 1}, {is_copy ? Hash{1} : Hash{2}, 1}}});
 
-    result.block.height = 2;
+    result.block.height.value = 2;
     result.certificate.header.order_count = 0;
     AccountUpdate update{};
     update.previous_height = protocol::Height(1);

@@ -29,10 +29,9 @@ void add_record(RecordsByHeight& records, const PromiseRecord& promise) {
 }
 
 OrderRecord read_version_2_order(std::string_view& input) {
-  const auto read_values = [&](auto&... values) { (read_value(input, values), ...); };
   uint8_t record_index = 0;
   OrderRecord order{};
-  read_values(record_index, order.id, order.trader, order.expiry_height, order.expiry_time_ms,
+  read_values(input, record_index, order.id, order.trader, order.expiry_height, order.expiry_time_ms,
               std::get<TradingAction>(order.action), order.intended_time_us, order.preconfirmation, order.refusal,
               order.resolution, order.resolution_time_us, order.saved_height);
   return order;
@@ -94,7 +93,7 @@ HeightRecords HistoryFile::read_records(Height height) {
       if (is_version_2_ && input.front() == 0) {
         record = read_version_2_order(input);
       } else {
-        read_value(input, record);
+        read_values(input, record);
       }
       std::visit([this](auto& alternative) { add_record(records_, alternative); }, record);
     }

@@ -14,18 +14,20 @@ inline constexpr std::string_view history_magic = "tuvalo-history-3";
 inline constexpr std::string_view second_history_magic = "tuvalo-history-2";
 inline constexpr Height summary_frame_height = UINT64_MAX;
 
-enum class Resolution : uint8_t { unresolved, finalized, dropped, unknown, not_sent };
+TUVALO_NAMED_ENUM(Resolution, unresolved, finalized, dropped, unknown, not_sent)
 
 struct FrameHeader {
   Height first_height;
   uint32_t size;
   uint32_t checksum;
+  TUVALO_FIELDS(first_height, size, checksum)
 };
 
 struct Preconfirmation {
   int64_t time_us;
   uint32_t epoch;
   uint64_t round;
+  TUVALO_FIELDS(time_us, epoch, round)
 };
 
 struct OrderRecord {
@@ -41,29 +43,35 @@ struct OrderRecord {
   Resolution resolution;
   int64_t resolution_time_us;
   Height saved_height;
+  TUVALO_FIELDS(id, trader, expiry_height, expiry_time_ms, action, stream, intended_time_us, preconfirmation, refusal,
+                resolution, resolution_time_us, saved_height)
 };
 
 struct UpdateRecord {
   TraderIndex trader;
   AccountUpdate update;
+  TUVALO_FIELDS(trader, update)
 };
 
 struct ResultRecord {
   Height height;
   Hash block_hash;
   Hash result_root;
+  TUVALO_FIELDS(height, block_hash, result_root)
 };
 
 struct DepositRecord {
   Height height;
   TraderIndex trader;
   int64_t amount;
+  TUVALO_FIELDS(height, trader, amount)
 };
 
 struct StallRecord {
   Height height;
   int64_t duration_us;
   bool was_reported;
+  TUVALO_FIELDS(height, duration_us, was_reported)
 };
 
 // A promise of a whole batch, as protocol version 1 made them.
@@ -73,6 +81,7 @@ struct PromiseRecord {
   uint64_t round;
   LaneTip batch;
   Hash previous_digest;
+  TUVALO_FIELDS(height, epoch, round, batch, previous_digest)
 };
 
 using HistoryRecord = std::variant<OrderRecord, UpdateRecord, ResultRecord, DepositRecord, StallRecord, PromiseRecord>;
@@ -81,6 +90,7 @@ struct RunSummary {
   Hash chain_id;
   Height last_height;
   uint64_t end_time_ms;
+  TUVALO_FIELDS(chain_id, last_height, end_time_ms)
 };
 
 // One history's records for one height. An order belongs to the first height at which it may execute.

@@ -23,6 +23,7 @@ struct NodeStatus {
   Height height = 0;
   uint64_t age_ms = 0;
   uint64_t request_time_ms = 0;  // Unix time on this host.
+  TUVALO_FIELDS(state, height, age_ms, request_time_ms)
 
   bool is_live() const { return state == "live"; }
 };

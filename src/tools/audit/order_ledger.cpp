@@ -99,7 +99,7 @@ void OrderLedger::check_update_link(const UpdateRecord& record) {
 
 void OrderLedger::add_block(const CertifiedBlock& block, const HeightRecords& records, BlockOrders& orders) {
   const Block& header = block.result.block;
-  height_ = header.height;
+  height_ = header.height.value;
   preconfirmations_.add_block(header);
   add_orders(records);
   if (height_ % expired_generation_blocks == 0) {

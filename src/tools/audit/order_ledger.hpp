@@ -39,7 +39,7 @@ class OrderLedger {
   };
   struct IdHash {
     using is_avalanching = void;  // NOLINT(readability-identifier-naming): Boost looks for this name.
-    size_t operator()(const Hash& id) const { return decode_value<uint64_t>(view_bytes(id).substr(0, 8)); }
+    size_t operator()(const Hash& id) const { return std::bit_cast<std::array<uint64_t, 4>>(id)[0]; }
   };
 
   void add_orders(const HeightRecords& records);

@@ -205,8 +205,9 @@ TEST_P(PlantedTrade, FillNumberThatSkipsOne) {
 }
 
 TEST_F(ScriptedChain, DifferenceAfterABlockOfEarlierRulesIsNeitherAPassNorAViolation) {
-  result_.block.flags = 0;
+  result_.block.version = 1;
   advance_block();
+  result_.block.version = protocol::latest_protocol_version;
   execute_trade(0, 1, 100);
   advance_block();
   execute_trade(0, 1, 100);

@@ -13,7 +13,7 @@ class PreconfirmationCounter {
   explicit PreconfirmationCounter(Findings& findings) : findings_(findings) {}
 
   void add_block(const Block& block) {
-    blocks_by_round_[{block.epoch, block.round}] = {block.height, block.get_version(), block.is_epoch_tail()};
+    blocks_by_round_[{block.epoch.value, block.round.value}] = {block.height.value, block.version, block.is_epoch_tail};
   }
   // Takes every order, before any that was saved at or above its height is counted.
   void add_order(const OrderRecord& record);

@@ -14,7 +14,7 @@ std::vector<std::string> judge_order(Resolution resolution, Height expiry_height
                                      bool was_skipped = false) {
   Findings findings;
   PreconfirmationCounter counter(findings);
-  counter.add_block({.epoch = 1, .round = 12, .height = 10, .flags = 4});
+  counter.add_block({protocol::Epoch(1), protocol::Round(12), protocol::Height(10)});
   OrderRecord record{.expiry_height = expiry_height, .resolution = resolution};
   record.saved_height = resolution == Resolution::finalized ? carried_height : 0;
   record.preconfirmation.emplace().epoch = 1;

@@ -47,24 +47,21 @@ void check_settlements(const UpdateRecord& record, const PatternSet& addresses, 
 }
 
 void check_envelopes(const FullBlock& bodies, const PatternSet& secrets, Findings& findings) {
-  PatternSet session_keys;
-  for (const VerifiedBatch& batch : bodies.batches) {
-    if (contains_pattern(encode_values(batch.envelopes), secrets) ||
-        contains_pattern(view_element_bytes(batch.entries), secrets) ||
-        contains_pattern(view_element_bytes(batch.witnesses), secrets)) {
+  std::map<Pattern, Pattern> commitments;  // By session key.
+  for (const auto& [batch, verdict] : bodies.batches) {
+    const protocol::BatchBody& body = batch->body;
+    if (contains_pattern(view_element_bytes(body.envelopes), secrets) ||
+        contains_pattern(view_element_bytes(body.orders.entries.entries), secrets) ||
+        contains_pattern(view_element_bytes(body.orders.witnesses), secrets)) {
       findings.add_violation(Promise::privacy, "an envelope of block {} shows an account, or a price and a size",
-                             bodies.block.height);
+                             bodies.block->height);
     }
-    for (const Envelope& envelope : batch.envelopes) {
-      if (session_keys.insert(read_pattern(envelope.masked_key.data())).second) continue;
+    for (const crypto::MaskedEnvelope& envelope : body.envelopes) {
       // The same envelope may be in two batches.
-      const auto is_linked = [&](const Envelope& other) {
-        return other.masked_key == envelope.masked_key && other.commitment != envelope.commitment;
-      };
-      if (std::ranges::any_of(batch.envelopes, is_linked)) {
+      const Pattern commitment = read_pattern(&envelope[envelope_commitment_offset]);
+      if (commitments.try_emplace(read_pattern(&envelope[envelope_key_offset]), commitment).first->second != commitment)
         return findings.add_violation(Promise::privacy, "two orders of block {} show the same session key",
-                                      bodies.block.height);
-      }
+                                      bodies.block->height);
     }
   }
 }
@@ -73,7 +70,7 @@ void check_envelopes(const FullBlock& bodies, const PatternSet& secrets, Finding
 
 void check_published_data(const CertifiedBlock& block, std::span<const HeightRecords> records, Findings& findings) {
   const std::vector<StealthOutput>& outputs = block.result.outputs;
-  const Height height = block.result.block.height;
+  const Height height = block.result.get_height();
   PatternSet addresses;
   for (const StealthOutput& output : outputs) addresses.insert(read_pattern(output.address.data()));
   PatternSet secrets;
@@ -100,7 +97,7 @@ void OutputRegistry::add_outputs(const PublishedResult& result, Findings& findin
         prefixes_.insert(read_pattern(output.address.data())).second) {
       continue;
     }
-    findings.add_violation(Promise::privacy, "block {} repeats a tag or a stealth address", result.block.height);
+    findings.add_violation(Promise::privacy, "block {} repeats a tag or a stealth address", result.get_height());
   }
 }
 

@@ -8,15 +8,10 @@ namespace {
 // Clients see a block at different times, so a round is checked once the records of this many later blocks are in.
 constexpr size_t check_delay_blocks = 16;
 
-LaneTip get_lane_tip(const std::vector<LaneTip>& tips, uint16_t lane) {
-  const auto found = std::ranges::find(tips, lane, &LaneTip::lane);
-  return found != tips.end() ? *found : LaneTip{lane};
-}
-
 }  // namespace
 
 void PromiseChecker::add_block(const Block& block, std::span<const HeightRecords> records) {
-  blocks_[{block.epoch, block.round}] = {block.height, block.lane_tips};
+  blocks_[{block.epoch.value, block.round.value}] = {block.height.value, block.payload.lane_tips};
   for (const HeightRecords& history : records) {
     for (const PromiseRecord& promise : history.promises) {
       unchecked_promises_[{promise.epoch, promise.round}].push_back(promise.batch);

@@ -14,7 +14,7 @@ void check_read(const ReadRecord& read, const std::vector<ChainEntry>& chain, ui
     if (read.header->block_hash != chain[status.height].block_hash) {
       findings.add_violation(Promise::finality, "{} served a block at height {} that the nodes have replaced",
                              read.node_name, status.height);
-    } else if (compute_hash(*read.header) != chain[status.height].result_root) {
+    } else if (recompute_hash(*read.header) != chain[status.height].result_root) {
       findings.add_violation(Promise::determinism, "{} served another result at height {}", read.node_name,
                              status.height);
     }

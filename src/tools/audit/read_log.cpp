@@ -52,7 +52,7 @@ std::vector<ReadRecord> load_read_log(const std::filesystem::path& path) {
     const size_t remaining_size = input.size();
     try {
       ReadRecord record;
-      read_value(input, record);
+      read_values(input, record);
       records.push_back(std::move(record));
     } catch (const DecodeError& error) {
       if (remaining_size < max_record_bytes) break;

@@ -13,6 +13,7 @@ struct ReadRecord {
   std::string node_name;
   NodeStatus status;
   std::optional<ResultHeader> header;  // That of the reported height, if the node served it.
+  TUVALO_FIELDS(node_name, status, header)
 };
 
 // Returns nothing if the node does not answer.
