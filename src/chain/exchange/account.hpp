@@ -54,21 +54,17 @@ struct Margins {
   Wide equity = 0;
   Wide initial = 0;
   Wide maintenance = 0;
-  Wide reserve = 0;  // The part of `equity` that a bankruptcy, a settlement or the end of a pause may take.
-  Wide held = 0;     // The notional of the positions without a fresh mark. It backs no new risk.
+  Wide held = 0;  // The part of `equity` that backs no withdrawal and no new risk. See compute_held_equity().
 
   Margins operator+(const Margins& other) const {
-    return {equity + other.equity, initial + other.initial, maintenance + other.maintenance, reserve + other.reserve,
-            held + other.held};
+    return {equity + other.equity, initial + other.initial, maintenance + other.maintenance, held + other.held};
   }
   Margins operator-(const Margins& other) const {
-    return {equity - other.equity, initial - other.initial, maintenance - other.maintenance, reserve - other.reserve,
-            held - other.held};
+    return {equity - other.equity, initial - other.initial, maintenance - other.maintenance, held - other.held};
   }
-  Margins deduct_reserve() const { return {equity - reserve, initial, maintenance}; }
-  bool has_initial_margin() const { return equity - reserve - held >= initial; }
+  bool has_initial_margin() const { return equity - held >= initial; }
   bool is_under_water() const { return equity < maintenance; }
-  // Below two-thirds of maintenance margin the insurance fund and auto-deleveraging step in.
+  // Below two-thirds of maintenance margin a group is auto-deleveraged.
   bool needs_backstop() const { return 3 * equity < 2 * maintenance; }
 };
 
@@ -122,7 +118,6 @@ struct BlockWork {
   uint32_t block = 0;  // The other fields are valid while this equals State::block_count.
   uint32_t total = 0;  // For admission control. No rule reads it.
   uint16_t account_steps = 0;
-  bool is_discovered = false;
   bool is_valuation_charged = false;
 };
 

@@ -22,11 +22,6 @@ inline std::string_view describe(const TradingResult& result) { return result ? 
 // Checks after each test that money is conserved and that the state survives a round trip.
 class VenueTest : public testing::Test, public TestVenue {
  protected:
-  // Call it before any other set-up.
-  void start_on_version(protocol::ProtocolVersion first_version) {
-    static_cast<TestVenue&>(*this) = TestVenue(first_version);
-  }
-
   void TearDown() override {
     advance_block();
     const Totals totals = exchange.compute_totals();
@@ -51,12 +46,6 @@ class VenueTest : public testing::Test, public TestVenue {
     advance_block();
     return select_events<Event>(block_events, account);
   }
-};
-
-// A VenueTest whose parameter is the protocol version.
-class VersionedVenueTest : public VenueTest, public testing::WithParamInterface<int> {
- protected:
-  VersionedVenueTest() { start_on_version(static_cast<protocol::ProtocolVersion>(GetParam())); }
 };
 
 }  // namespace tuvalo::exchange

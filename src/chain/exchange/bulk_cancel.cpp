@@ -88,7 +88,7 @@ class Selection {
     const Market& market = state_.markets[order.market];
     const Position* position = account_.positions.find(order.market);
     return position != nullptr && position->is_isolated() && position->get_closable_lots(order.side) > 0 &&
-           market.is_active(state_.time_ms) && is_trigger_due(order, market.get_mark());
+           market.is_active(state_.time_ms) && is_trigger_due(order, market.get_report());
   }
 
   State& state_;
@@ -143,7 +143,7 @@ int64_t cancel_orders(State& state, AccountIndex account, const CancelFilter& fi
   Selection selection(state, account, filter);
   const int64_t count = selection.count_orders();
   if (count == 0) return 0;
-  if (count > std::max(state.budget.bulk_cancels, guaranteed_cancels_per_action) && !state.is_version_1()) {
+  if (count > std::max(state.budget.bulk_cancels, guaranteed_cancels_per_action)) {
     return selection.mark_orders(reason);
   }
   state.budget.bulk_cancels -= count;
@@ -191,19 +191,6 @@ void detach_cancelled_prefix(State& state, MarketId market, Side side, int64_t l
     if (++state.budget.skipped_order_count <= state.books.get_peak_order_count() / 16) continue;
     state.budget.skipped_order_count = 0;
     return state.books.detach_where([&](const Order& order) { return is_cancelled(state, order); });
-  }
-}
-
-void normalize_order_lists(State& state) {
-  for (const Market& market : state.markets) {
-    for (const Side side : both_sides) {
-      state.books.visit_orders(market.id, side, [&](const Order& order) {
-        Position& position = *state.accounts[order.account].positions.find(market.id);
-        state.books.move_to_front(state.books.find_order({order.account, order.client_order_id}),
-                                  position.get_order_list(order.reduce_only));
-        return true;
-      });
-    }
   }
 }
 

@@ -61,8 +61,4 @@ void visit_open_orders(State& state, MarketId market, Side side, int64_t limit_p
   for (const OrderIndex index : cancelled) state.books.detach(index);
 }
 
-// Sorts every OrderList by its orders' priority in the book. Version 1 does not encode the order of these lists, and
-// later versions remove cancelled orders in it.
-void normalize_order_lists(State& state);
-
 }  // namespace tuvalo::exchange

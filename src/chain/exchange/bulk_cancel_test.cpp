@@ -57,9 +57,9 @@ TEST_F(BulkCancel, AccountsShareTheBudgetEqually) {
 }
 
 TEST_F(BulkCancel, KnownIssueK20TakerSkipsAnyNumberOfCancelledOrders) {
-  State state{.version = latest_protocol_version};
+  State state;
   state.add_market({.parameters = make_test_market()});
-  ASSERT_TRUE(set_mark(state, state.markets[0], Price(100)));
+  ASSERT_TRUE(report_price(state, state.markets[0], Price(100)));
   const AccountIndex account = state.accounts.add({.cash = to_usd(2'000'000).value});
   for (int count = 0; count < 100'000; ++count) ASSERT_TRUE(apply_action(state, account, make_order(-1, 100)));
   state.budget = {};
@@ -92,8 +92,8 @@ TradingAction draw_action(TestVenue& venue, std::mt19937_64& random, bool may_ca
 }
 
 // One exchange continues from a snapshot after every block, and so never has a cancelled order in a price level.
-TEST(DeferredCancels, SnapshotsChangeNothingAcrossTheUpgrade) {
-  TestVenue venue(first_protocol_version);
+TEST(DeferredCancels, SnapshotsChangeNothing) {
+  TestVenue venue;
   for (int market = 0; market < 12; ++market) venue.add_market(make_test_market(fmt::format("M{}", market)), 1'000);
   for (int account = 0; account < 20; ++account) venue.add_account(to_usd(10'000'000));
   TestVenue restored = venue;
@@ -104,7 +104,6 @@ TEST(DeferredCancels, SnapshotsChangeNothingAcrossTheUpgrade) {
     const int64_t price = 990 + static_cast<int64_t>(random() % 20);
     for (TestVenue* target : {&venue, &restored}) {
       for (MarketId market = 0; market < 12; ++market) target->set_price(price, market);
-      target->version = latest_protocol_version;
     }
     for (int count = 0; count < (is_filling ? 80'000 : 400); ++count) {
       const auto account = static_cast<AccountIndex>(random() % 20);

@@ -15,10 +15,10 @@ constexpr ClientOrderId first_hashed_id = ClientOrderId{1} << 62;
 
 class ClientOrderIds : public VenueTest {
  protected:
-  ClientOrderIds() { start_trading(latest_protocol_version); }
+  ClientOrderIds() { start_trading(); }
 
-  void start_trading(ProtocolVersion first_version) {
-    start_on_version(first_version);
+  void start_trading() {
+    static_cast<TestVenue&>(*this) = TestVenue();
     add_market(make_test_market(), 100);
     add_account(to_usd(1'000));
   }
@@ -70,12 +70,6 @@ TEST_F(ClientOrderIds, CounterWithRefusedIdsIsNeverForgotten) {
   EXPECT_LT(exchange.list_used_id_runs(0).size(), 1'400);
 }
 
-TEST_F(ClientOrderIds, Version2ForgetsACounterWithRefusedIds) {
-  start_trading(2);
-  use_ids(make_ids(500, [](uint64_t index) { return 2 * index + 1; }));
-  EXPECT_EQ(use_id(1), "ok");
-}
-
 TEST_F(ClientOrderIds, IdleClientsKeepTheirNextIds) {
   constexpr ClientOrderId time_us = 1'800'000'000'000'000;
   use_ids({7, 1'000'000, 1'001'000, time_us - 5'000'000'000, time_us - 1'000, time_us - 999});
@@ -112,18 +106,15 @@ TEST_F(ClientOrderIds, HashedIdsAreAlwaysAcceptedAndOnlyTheyEvictEachOther) {
 }
 
 TEST_F(ClientOrderIds, HashedIdsAreAcceptedOnlyWhileNoneIsForgotten) {
-  for (const ProtocolVersion first_version : {2, 3}) {
-    start_trading(first_version);
-    const auto ids = make_hashed_ids(2'000);
-    for (const ClientOrderId id : ids) {
-      const std::string_view expected = has_marker() ? "client_order_id_too_old" : "ok";
-      ASSERT_EQ(use_id(id, false), expected);
-      advance_block(0);
-    }
-    const auto is_accepted = [&](ClientOrderId id) { return use_id(id, false) == "ok"; };
-    EXPECT_EQ(std::ranges::any_of(ids, is_accepted), first_version == 2);
-    EXPECT_TRUE(is_accepted(1));
+  const auto ids = make_hashed_ids(2'000);
+  for (const ClientOrderId id : ids) {
+    const std::string_view expected = has_marker() ? "client_order_id_too_old" : "ok";
+    ASSERT_EQ(use_id(id, false), expected);
+    advance_block(0);
   }
+  const auto is_accepted = [&](ClientOrderId id) { return use_id(id, false) == "ok"; };
+  EXPECT_TRUE(std::ranges::none_of(ids, is_accepted));
+  EXPECT_TRUE(is_accepted(1));
 }
 
 TEST_F(ClientOrderIds, NoOrderSetsTheMarker) {
@@ -147,17 +138,6 @@ TEST_F(ClientOrderIds, MarkerShowsWhetherAHashedIdWasForgotten) {
   EXPECT_TRUE(has_marker());
 }
 
-TEST_F(ClientOrderIds, UpgradeMarksAnAccountThatHasForgottenIds) {
-  for (const uint64_t id_count : {20, 500}) {
-    start_trading(2);
-    use_ids(make_hashed_ids(id_count));
-    version = 3;
-    advance_block();
-    EXPECT_EQ(has_marker(), id_count == 500);
-    EXPECT_NE(use_id(make_hashed_ids(1).front(), false), "ok");
-  }
-}
-
 TEST_F(ClientOrderIds, RecentHashedIdsNeedNoCollateral) {
   const auto ids = make_hashed_ids(max_scattered_ids);
   for (const ClientOrderId id : ids) ASSERT_EQ(use_id(id), "ok");
@@ -174,7 +154,7 @@ TEST_F(ClientOrderIds, SlowerOfTwoInterleavedCountersKeepsItsIds) {
 TEST_F(ClientOrderIds, OneOfEvenlySpacedCountersKeepsItsIdsThroughAnOutage) {
   for (const uint64_t outage_length : {20, 70, 100, 300, 3'000}) {
     for (const uint64_t step : {4, 6, 100}) {
-      start_trading(latest_protocol_version);
+      start_trading();
       std::vector<ClientOrderId> ids;
       for (uint64_t index = 0, lagging_index = 0; index < 1'500 + outage_length; ++index) {
         ids.push_back(index * step);
@@ -191,7 +171,7 @@ TEST_F(ClientOrderIds, InterleavedCountersWithRefusedIdsKeepTheirIds) {
   for (const auto& [step, client_count] : {std::pair(2U, 2U), {3, 3}, {4, 4}, {10, 3}, {17, 2}, {1'000, 5}}) {
     for (uint64_t seed = 0; seed < get_property_seed_count(6); ++seed) {
       SCOPED_TRACE(fmt::format("step {}, seed {}", step, seed));
-      start_trading(latest_protocol_version);
+      start_trading();
       std::mt19937_64 random(seed);
       std::vector<uint64_t> counts(client_count, seed % 2 * 1'000'000);
       const auto ids = make_ids(10'000, [&](uint64_t /*index*/) {
@@ -206,15 +186,12 @@ TEST_F(ClientOrderIds, InterleavedCountersWithRefusedIdsKeepTheirIds) {
 }
 
 TEST_F(ClientOrderIds, EachCancelBlocksAnUnusedIdFor40Blocks) {
-  for (const ProtocolVersion first_version : {2, 3}) {
-    start_trading(first_version);
-    for (const int block_count : {30, 0, 40}) {
-      EXPECT_EQ(apply(0, CancelOrder{7}), "unknown_order");
-      exchange = decode<Exchange>(encode(exchange)).value();
-      for (int block = 0; block < block_count; ++block) advance_block();
-    }
-    EXPECT_EQ(use_id(7), first_version == 2 ? "ok" : "cancelled_before_arrival");
+  for (const int block_count : {30, 0, 40}) {
+    EXPECT_EQ(apply(0, CancelOrder{7}), "unknown_order");
+    exchange = decode<Exchange>(encode(exchange)).value();
+    for (int block = 0; block < block_count; ++block) advance_block();
   }
+  EXPECT_EQ(use_id(7), "cancelled_before_arrival");
   advance_block();
   EXPECT_EQ(use_id(7), "ok");
 }

@@ -3,13 +3,11 @@
 #include "exchange/bulk_cancel.hpp"
 #include "exchange/dead_man_switch.hpp"
 #include "exchange/settings.hpp"
-#include "exchange/shortfall.hpp"
 
 namespace tuvalo::exchange {
 namespace {
 
 int64_t compute_account_steps_left(const State& state, Account& account) {
-  if (state.is_version_1()) return 0;
   const int64_t collateral = get_collateral(state, account);
   const int64_t step_count =
       state.budget.account_steps > 0
@@ -39,21 +37,19 @@ void cancel_orders_above(State& state, AccountIndex index, int64_t limit) {
 
 // The shares sum to half of `shared_size`, so no set of accounts can take another account's.
 int64_t compute_reserved_entries(const State& state, Account& account, size_t table_size, uint32_t shared_size) {
-  if (state.is_version_1() || table_size >= size_t{2} * shared_size) return 0;
+  if (table_size >= size_t{2} * shared_size) return 0;
   const int64_t collateral = get_collateral(state, account);
   const Wide total = std::max<Wide>({state.treasury.net_deposits, collateral, 1});
   return base_reserved_entries + static_cast<int64_t>(multiply(collateral, shared_size / 2) / total);
 }
 
 void cancel_unbacked_orders(State& state, AccountIndex index) {
-  if (state.is_version_1()) return;
   const int64_t backed_count = base_entries + get_collateral(state, state.accounts[index]) / collateral_per_entry;
   cancel_orders_above(state, index, unbacked_entry_factor * backed_count);
 }
 
 void trim_used_ids(const State& state, Account& account) {
   const size_t remembered_count = count_remembered_runs(state, account);
-  if (state.is_before_version_3()) return account.used_ids.trim_runs(remembered_count);
   const size_t backed_count =
       std::min(base_scattered_ids + get_collateral(state, account) / collateral_per_entry, max_scattered_ids);
   const size_t recent_count =
@@ -63,15 +59,13 @@ void trim_used_ids(const State& state, Account& account) {
 }
 
 void trim_unbacked_state(State& state) {
-  if (state.is_version_1()) return;
   for (AccountIndex index = state.height % trim_interval_blocks; index < state.accounts.get_count();
        index += trim_interval_blocks) {
     Account& account = state.accounts[index];
     trim_used_ids(state, account);
     reset_idle_settings(state, index,
                         base_entries + unbacked_entry_factor * (get_collateral(state, account) / collateral_per_entry));
-    if (!state.is_before_version_3() && account.open_position_count == 0 &&
-        get_collateral(state, account) < collateral_per_entry)
+    if (account.open_position_count == 0 && get_collateral(state, account) < collateral_per_entry)
       cancel_orders_above(state, index, 0);
     if (account.resting_order_count == 0) account.positions.release_memory();
   }
@@ -80,23 +74,15 @@ void trim_unbacked_state(State& state) {
 WithdrawalLimit compute_withdrawal_limit(const State& state, AccountIndex index) {
   const Account& account = state.accounts[index];
   Wide notional = 0;
-  Wide stale_notional = 0;
   for (const Position& position : account.positions) {
     if (position.size == 0 || position.is_isolated()) continue;
     const Market& market = state.markets[position.market];
-    const Wide position_notional = multiply(position.get_lots(), market.lot_value);
-    notional += position_notional;
-    if (market.is_fresh(state.time_ms)) continue;
-    stale_notional += position_notional;
-    // A stale mark that is too low also understates the notional. The reserve of a kept mark includes this amount.
-    if (position.size < 0 && !market.reserves_profit) stale_notional += compute_daily_gain(market, position);
+    // Any other limit would show the mark.
+    if (market.is_lagging(state.time_ms)) return {0, TradingRefusal::liquidation_pending};
+    notional += multiply(position.get_lots(), market.lot_value);
   }
   const Margins cross = compute_cross_margins(state, account);
-  const Wide free_equity = std::max<Wide>(compute_free_equity(cross, notional) - stale_notional, 0);
-  auto refusal = stale_notional > 0 ? TradingRefusal::stale_oracle : TradingRefusal::insufficient_margin;
-  if (cross.reserve > 0 && stale_notional == 0 && has_pending_bankruptcy(state))
-    refusal = TradingRefusal::liquidation_pending;
-  if (state.is_version_1()) return {stale_notional > 0 ? 0 : free_equity, refusal};
+  const Wide free_equity = compute_free_equity(cross, notional);
 
   const int64_t entry_count = std::max<int64_t>(
       {account.resting_order_count, account.trigger_count, count_switches(state, index), base_entries});
@@ -104,15 +90,13 @@ WithdrawalLimit compute_withdrawal_limit(const State& state, AccountIndex index)
       std::max<int64_t>(compute_collateral(account, cross) - (entry_count - base_entries) * collateral_per_entry, 0);
   if (free_collateral < std::min<Wide>(free_equity, max_money / 2))
     return {free_collateral, TradingRefusal::insufficient_collateral};
-  return {free_equity, refusal};
+  return {free_equity, get_held_equity_refusal(state, account)};
 }
 
 int64_t compute_step_limit(const State& state, Account& account, StepKind kind) {
   const BlockBudget& budget = state.budget;
-  if (state.is_version_1()) return std::max(budget.match_steps, version_1::guaranteed_match_steps_per_order);
-  int64_t shared_steps =
-      order_match_steps_per_block - budget.match_steps < shared_step_threshold ? budget.match_steps : 0;
-  if (!state.is_before_version_3()) shared_steps = std::min(shared_steps, shared_step_threshold);
+  const bool has_shared_steps = order_match_steps_per_block - budget.match_steps < shared_step_threshold;
+  int64_t shared_steps = has_shared_steps ? shared_step_threshold : 0;
   if (kind == StepKind::fill_or_kill_check)
     shared_steps = std::clamp<int64_t>(budget.fill_or_kill_steps, 0, shared_steps);
   return std::max(compute_account_steps_left(state, account) + shared_steps, guaranteed_match_steps_per_order);
@@ -124,7 +108,7 @@ void charge_steps(State& state, Account& account, int64_t step_count, StepKind k
   work.account_steps += own_steps;
   work.total += step_count;
   state.budget.trigger_steps -= step_count;
-  if (kind == StepKind::fill_or_kill_check && !state.is_version_1()) {
+  if (kind == StepKind::fill_or_kill_check) {
     state.budget.fill_or_kill_steps -= step_count - own_steps;
     if (step_count > own_steps) work.total += compute_overdraft_work(-state.budget.fill_or_kill_steps);
   } else {

@@ -16,7 +16,7 @@ inline int64_t get_collateral(const State& state, Account& account) {
 
 // Whether an account with `entry_count` entries of one kind may add another.
 [[nodiscard]] inline TradingResult check_backing(const State& state, Account& account, int64_t entry_count) {
-  if (entry_count < unfunded_entries || state.is_version_1()) return {};
+  if (entry_count < unfunded_entries) return {};
   const int64_t required = std::max<int64_t>((entry_count + 1 - base_entries) * collateral_per_entry, 1);
   return get_collateral(state, account) >= required ? TradingResult() : refuse(TradingRefusal::insufficient_collateral);
 }
@@ -34,7 +34,6 @@ int64_t compute_reserved_entries(const State& state, Account& account, size_t ta
 }
 
 inline size_t count_remembered_runs(const State& state, Account& account) {
-  if (state.is_version_1()) return remembered_id_runs;
   const size_t recent_count = account.used_ids.get_recent_count(state.height / recent_period_blocks);
   const size_t backed_count = base_id_runs + get_collateral(state, account) / collateral_per_id_run;
   return std::min(std::max(recent_count, backed_count), remembered_id_runs);
@@ -44,10 +43,8 @@ inline size_t count_remembered_runs(const State& state, Account& account) {
 void trim_used_ids(const State& state, Account& account);
 
 inline void add_used_id(const State& state, Account& account, ClientOrderId id) {
-  const size_t max_count = state.is_before_version_3() ? remembered_id_runs : max_scattered_ids;
-  if (!state.is_version_1()) account.used_ids.count_insert(state.height / recent_period_blocks, max_count);
-  if (state.is_before_version_3()) return account.used_ids.insert(id, count_remembered_runs(state, account));
-  account.used_ids.insert(id, UsedIds::no_limit);
+  account.used_ids.count_insert(state.height / recent_period_blocks, max_scattered_ids);
+  account.used_ids.insert(id);
   if (account.used_ids.is_compaction_due()) trim_used_ids(state, account);
 }
 
@@ -75,7 +72,7 @@ void charge_steps(State& state, Account& account, int64_t step_count, StepKind k
 
 // Charges the block's liquidation work for valuing a counterparty, once per block.
 inline void charge_valuation(State& state, Account& account) {
-  if (state.is_version_1() || std::exchange(state.get_block_work(account).is_valuation_charged, true)) return;
+  if (std::exchange(state.get_block_work(account).is_valuation_charged, true)) return;
   state.budget.liquidation_work -= account.open_position_count / positions_per_work_unit;
 }
 

@@ -192,10 +192,9 @@ TEST_F(Work, SettingsAndSwitchesNeedCollateral) {
   }
 }
 
-using RetainedState = VersionedVenueTest;
-INSTANTIATE_TEST_SUITE_P(Version, RetainedState, testing::Values(2, 3));
+using RetainedState = VenueTest;
 
-TEST_P(RetainedState, WithdrawnCollateralLeavesLittleState) {
+TEST_F(RetainedState, WithdrawnCollateralLeavesLittleState) {
   for (int index = 0; index < 120; ++index) add_market(make_test_market(fmt::format("M{}", index)), 100);
   const size_t old_size = encode(exchange).size();
   const AccountIndex account = add_account(to_usd(1'000'000));
@@ -220,12 +219,12 @@ TEST_P(RetainedState, WithdrawnCollateralLeavesLittleState) {
   EXPECT_EQ(count_resets(), 103);
   EXPECT_EQ(get_view(account).positions.back().market, 119);
   EXPECT_GE(exchange.list_used_id_runs(account).size(), base_id_runs);
-  // Version 3 also keeps the highest id of each bit length.
-  EXPECT_LE(exchange.list_used_id_runs(account).size(), base_id_runs + (version == 2 ? 0 : std::bit_width(last_id)));
+  // The highest id of each bit length stays too.
+  EXPECT_LE(exchange.list_used_id_runs(account).size(), base_id_runs + std::bit_width(last_id));
   EXPECT_LT(encode(exchange).size(), old_size + 1'500);
 }
 
-TEST_P(RetainedState, IdsWithGapsKeepLittleStateAndTheLatestStayUsed) {
+TEST_F(RetainedState, IdsWithGapsKeepLittleStateAndTheLatestStayUsed) {
   add_market(make_test_market(), 100);
   const AccountIndex account = add_account(to_usd(10'000));
   const size_t old_size = encode(exchange).size();
@@ -244,7 +243,7 @@ TEST_P(RetainedState, IdsWithGapsKeepLittleStateAndTheLatestStayUsed) {
   EXPECT_LT(encode(exchange).size(), old_size + 1'500);
 }
 
-TEST_P(RetainedState, OrdersDoNotOutliveTheirDeposit) {
+TEST_F(RetainedState, OrdersDoNotOutliveTheirDeposit) {
   add_market(make_test_market(), 100);
   const std::array balances{Money(0), Money(1), to_usd(1)};
   for (const Money balance : balances) {
@@ -254,7 +253,7 @@ TEST_P(RetainedState, OrdersDoNotOutliveTheirDeposit) {
   }
   for (uint32_t block = 0; block <= trim_interval_blocks; ++block) advance_block();
   for (AccountIndex account = 0; account < balances.size(); ++account)
-    EXPECT_EQ(get_view(account).open_orders.empty(), version > 2 && balances[account] < to_usd(1));
+    EXPECT_EQ(get_view(account).open_orders.empty(), balances[account] < to_usd(1));
 }
 
 TEST_F(Work, PositionKeepsItsStopsAfterItsMarginIsWithdrawn) {
@@ -279,7 +278,7 @@ TEST_F(Work, KnownIssueK30RecycledDepositLeavesAccountRecords) {
 }
 
 TEST(Collateral, FullTableStillAdmitsEachAccountsShare) {
-  State state{.version = latest_protocol_version};
+  State state;
   state.treasury.net_deposits = to_usd(1'000'000).value;
   Account account{.cash = to_usd(100'000).value};
   EXPECT_EQ(describe(check_table_entry(state, account, 58, 999, 1'000)), "ok");

@@ -1,4 +1,4 @@
-// A paused market, an isolated position, a settlement and unfillable depth move no other money. In version 2 they do.
+// A paused market, an isolated position, a settlement and unfillable depth move no other money.
 #include "exchange/assertions_testing.hpp"
 #include "exchange/limits.hpp"
 
@@ -7,12 +7,12 @@ namespace {
 
 using namespace protocol;
 
-class Containment : public VersionedVenueTest {
+class Containment : public VenueTest {
  public:
   // Pauses `market`, whose feed then reports `price`.
   void report_in_pause(int64_t price) {
     ASSERT_TRUE(exchange.set_market_state(market, MarketState::paused));
-    EXPECT_EQ(describe(exchange.set_oracle_price(market, Price(price))), version == 2 ? "ok" : "market_paused");
+    EXPECT_EQ(describe(exchange.set_oracle_price(market, Price(price))), "market_paused");
   }
 
   // Leaves 500 USD of margin in the position and 500 in the cross balance.
@@ -34,63 +34,64 @@ class Containment : public VersionedVenueTest {
   const AccountIndex trader = add_account(to_usd(1'000));
   const AccountIndex maker = add_account(to_usd(1'000'000));
 };
-INSTANTIATE_TEST_SUITE_P(Version, Containment, testing::Values(2, 3));
 
-TEST_P(Containment, PausedPriceLiquidatesNobody) {
+TEST_F(Containment, PausedPriceLiquidatesNobody) {
   for (const MarketId id : {market, other_market}) trade(trader, maker, 30, 100, id);
   report_in_pause(10);
-  EXPECT_EQ(finish_block<LiquidationEvent>().empty(), version > 2);
+  EXPECT_TRUE(finish_block<LiquidationEvent>().empty());
 }
 
-TEST_P(Containment, PausedPositionShieldsNoOtherPosition) {
+TEST_F(Containment, PausedPositionShieldsNoOtherPosition) {
   for (const MarketId id : {market, other_market}) trade(trader, maker, 30, 100, id);
   report_in_pause(1'000);
   set_price(70, other_market);
   advance_block();
-  EXPECT_EQ(get_position(trader, other_market), version == 2 ? 30 : 0);
+  EXPECT_EQ(get_position(trader, other_market), 0);
   EXPECT_EQ(get_position(trader, market), 30);
 }
 
-TEST_P(Containment, GapCostsTheTradersOfAnUnmovedMarketNothing) {
+TEST_F(Containment, GapCostsTheTradersOfAnUnmovedMarketNothing) {
   const AccountIndex bystander = add_account(to_usd(1'000));
   for (const int64_t price : {200, 100}) set_price(price, other_market);
   trade(maker, trader, 50, 100);
   trade(trader, bystander, 50, 100, other_market);
   set_price(150);
   advance_block();
-  EXPECT_EQ(get_view(bystander).equity == to_usd(1'000), version > 2);
+  EXPECT_GE(get_view(bystander).equity, to_usd(1'000));
 }
 
-TEST_P(Containment, PausedPositionHidesNoDeficit) {
+TEST_F(Containment, PausedPositionHidesNoDeficit) {
   for (const MarketId id : {market, other_market}) trade(trader, maker, 50, 100, id);
   ASSERT_TRUE(exchange.set_market_state(market, MarketState::paused));
   set_price(50, other_market);
   advance_block();
-  EXPECT_EQ(get_view(trader).equity == Money(0), version > 2);
+  EXPECT_EQ(get_position(trader, other_market), 0);
+  EXPECT_GE(get_view(trader).equity, Money(0));
 }
 
-TEST_P(Containment, LossJustBeforeAPauseHidesNoDeficit) {
+TEST_F(Containment, LossJustBeforeAPauseHidesNoDeficit) {
   for (const MarketId id : {market, other_market}) trade(trader, maker, 50, 100, id);
   set_price(95);
   ASSERT_TRUE(exchange.set_market_state(market, MarketState::paused));
   set_price(50, other_market);
   advance_block();
-  EXPECT_EQ(get_view(trader).equity == Money(0), version > 2);
+  EXPECT_EQ(get_position(trader, other_market), 0);
+  EXPECT_GE(get_view(trader).equity, Money(0));
 }
 
-TEST_P(Containment, ProfitFromBeforeAPauseBacksNothingButAClose) {
+TEST_F(Containment, ProfitFromBeforeAPauseBacksNothingButAClose) {
   trade(maker, trader, 90, 100);
   trade(trader, maker, 10, 100, other_market);
   set_price(10);
   ASSERT_EQ(describe(exchange.withdraw(trader, to_usd(2'000))), "ok");
   ASSERT_TRUE(exchange.set_market_state(market, MarketState::paused));
-  EXPECT_EQ(describe(exchange.withdraw(trader, to_usd(1'000))), version == 2 ? "ok" : "stale_oracle");
-  EXPECT_EQ(apply(trader, make_order(1, 90, other_market)), version == 2 ? "ok" : "insufficient_margin");
+  EXPECT_EQ(describe(exchange.withdraw(trader, to_usd(1'000))), "stale_oracle");
+  EXPECT_EQ(apply(trader, make_order(1, 90, other_market)), "stale_oracle");
   trade(maker, trader, 5, 99, other_market);
   EXPECT_EQ(get_position(trader, other_market), 5);
 }
 
-TEST_P(Containment, PausedLossComesAfterProfitThatWasGivenBack) {
+TEST_F(Containment, PausedLossComesAfterProfitThatWasGivenBack) {
   for (const MarketId id : {market, other_market}) trade(trader, maker, 50, 100, id);
   set_price(200, other_market);
   ASSERT_EQ(describe(exchange.withdraw(trader, to_usd(4'000))), "ok");
@@ -98,10 +99,11 @@ TEST_P(Containment, PausedLossComesAfterProfitThatWasGivenBack) {
   ASSERT_TRUE(exchange.set_market_state(market, MarketState::paused));
   set_price(100, other_market);
   advance_block();
-  EXPECT_EQ(get_view(trader).equity == Money(0), version > 2);
+  EXPECT_EQ(get_position(trader, other_market), 0);
+  EXPECT_GE(get_view(trader).equity, Money(0));
 }
 
-TEST_P(Containment, KeptWrongMarkHidesNoLoss) {
+TEST_F(Containment, KeptWrongMarkHidesNoLoss) {
   trade(maker, trader, 30, 100);
   set_price(125);
   advance_block(mark_day_ms - 1'000);
@@ -110,12 +112,12 @@ TEST_P(Containment, KeptWrongMarkHidesNoLoss) {
   for (int day = 0; day < 3; ++day, advance_block(mark_day_ms)) set_price(1);
   exchange = decode<Exchange>(encode(exchange)).value();
   set_price(100, other_market);
-  EXPECT_EQ(apply(trader, make_order(30, 100, other_market)), version == 2 ? "ok" : "insufficient_margin");
-  EXPECT_EQ(describe(exchange.withdraw(trader, to_usd(251))), version == 2 ? "ok" : "stale_oracle");
+  EXPECT_EQ(apply(trader, make_order(30, 100, other_market)), "stale_oracle");
+  EXPECT_EQ(describe(exchange.withdraw(trader, to_usd(251))), "stale_oracle");
   EXPECT_EQ(describe(exchange.withdraw(trader, to_usd(200))), "ok");
 }
 
-TEST_P(Containment, KeptMarkIsDistrustedUntilAReportReplacesIt) {
+TEST_F(Containment, KeptMarkIsDistrustedUntilAReportReplacesIt) {
   trade(maker, trader, 50, 100);
   set_price(10);
   ASSERT_TRUE(exchange.set_market_state(market, MarketState::paused));
@@ -124,35 +126,21 @@ TEST_P(Containment, KeptMarkIsDistrustedUntilAReportReplacesIt) {
     ASSERT_TRUE(exchange.set_market_state(market, state));
   exchange = decode<Exchange>(encode(exchange)).value();
   set_price(100, other_market);
-  EXPECT_EQ(apply(trader, make_order(50, 10)), version == 2 ? "ok" : "stale_oracle");
-  EXPECT_EQ(apply(trader, make_order(200, 100, other_market)), version == 2 ? "ok" : "insufficient_margin");
-  EXPECT_EQ(describe(exchange.withdraw(trader, to_usd(1'001))), version == 2 ? "ok" : "stale_oracle");
+  EXPECT_EQ(apply(trader, make_order(50, 10)), "stale_oracle");
+  EXPECT_EQ(apply(trader, make_order(200, 100, other_market)), "stale_oracle");
+  EXPECT_EQ(describe(exchange.withdraw(trader, to_usd(1'001))), "stale_oracle");
   set_price(10);
   EXPECT_EQ(describe(exchange.withdraw(trader, to_usd(1'001))), "ok");
 }
 
-TEST_P(Containment, LossThatAKeptMarkHidFallsOnItsOwnMarket) {
-  const AccountIndex bystander = add_account(to_usd(2'000));
-  trade(maker, trader, 70, 100, other_market);
-  trade(trader, bystander, 30, 100);
-  set_price(140);
-  ASSERT_TRUE(exchange.set_market_state(market, MarketState::paused));
-  for (uint64_t block = 0; block < 2 * recent_period_blocks; ++block, advance_block()) set_price(120, other_market);
-  ASSERT_TRUE(exchange.set_market_state(market, MarketState::trading));
-  set_price(100);
-  exchange = decode<Exchange>(encode(exchange)).value();
-  EXPECT_EQ(finish_block<LiquidationEvent>(trader).at(0).equity, to_usd(-400));
-  EXPECT_EQ(get_view(bystander).equity >= to_usd(2'000), version > 2);
-}
-
-TEST_P(Containment, StaleWrongMarkHidesNoLoss) {
+TEST_F(Containment, StaleWrongMarkHidesNoLoss) {
   trade(maker, trader, 30, 100);
   for (const int64_t price : {125, 1}) set_price(price);
   advance_block(60'000);
-  EXPECT_EQ(describe(exchange.withdraw(trader, to_usd(251))), version == 2 ? "ok" : "stale_oracle");
+  EXPECT_EQ(describe(exchange.withdraw(trader, to_usd(251))), "stale_oracle");
 }
 
-TEST_P(Containment, PauseReservesNoGainFromBeforeThePreviousDay) {
+TEST_F(Containment, PauseReservesNoGainFromBeforeThePreviousDay) {
   trade(maker, trader, 1, 100);
   set_price(500);
   for (int day = 0; day < 3; ++day, advance_block(mark_day_ms)) set_price(100);
@@ -160,53 +148,57 @@ TEST_P(Containment, PauseReservesNoGainFromBeforeThePreviousDay) {
   EXPECT_EQ(describe(exchange.withdraw(trader, to_usd(890))), "ok");
 }
 
-TEST_P(Containment, PausedPriceBacksNoWithdrawal) {
+TEST_F(Containment, PausedPriceBacksNoWithdrawal) {
   trade(maker, trader, 100, 100);
   report_in_pause(10);
-  EXPECT_EQ(describe(exchange.withdraw(trader, to_usd(8'000))), version == 2 ? "ok" : "stale_oracle");
+  EXPECT_EQ(describe(exchange.withdraw(trader, to_usd(8'000))), "stale_oracle");
 }
 
-TEST_P(Containment, PausedPriceBacksNoOrderElsewhere) {
+TEST_F(Containment, PausedPriceBacksNoOrderElsewhere) {
   trade(trader, maker, 100, 100);
   report_in_pause(1'000);
-  EXPECT_EQ(apply(trader, make_order(100, 110, other_market)), version == 2 ? "ok" : "insufficient_margin");
+  EXPECT_EQ(apply(trader, make_order(100, 110, other_market)), "insufficient_margin");
 }
 
-TEST_P(Containment, CollateralOfAnUnpricedPositionBacksNoNewRisk) {
+TEST_F(Containment, CollateralOfAnUnpricedPositionBacksNoNewRisk) {
   trade(trader, maker, 18, 100);
   trade(trader, maker, 1, 100, other_market);
   place(trader, 10, 105, other_market);
   advance_block(60'000);
   set_price(100, other_market);
-  EXPECT_EQ(apply(trader, make_order(1, 90, other_market)), version == 2 ? "ok" : "stale_oracle");
+  EXPECT_EQ(apply(trader, make_order(1, 90, other_market)), "stale_oracle");
   place(maker, -10, 105, other_market);
   trade(maker, trader, 1, 95, other_market);
-  EXPECT_EQ(get_position(trader, other_market), version == 2 ? 10 : 0);
+  EXPECT_EQ(get_position(trader, other_market), 0);
   set_price(100);
   EXPECT_EQ(apply(trader, make_order(1, 90, other_market)), "ok");
   ASSERT_TRUE(exchange.set_market_state(market, MarketState::paused));
-  EXPECT_EQ(apply(trader, make_order(1, 90, other_market)), version == 2 ? "ok" : "stale_oracle");
+  EXPECT_EQ(apply(trader, make_order(1, 90, other_market)), "stale_oracle");
 }
 
-TEST_P(Containment, PausedPriceSetsNoFundingPayment) {
+TEST_F(Containment, PausedPriceSetsNoFundingPayment) {
   trade(trader, maker, 10, 100);
   advance_block(5'000);
   advance_block();
   report_in_pause(10'000);
   const int64_t rate_ppb = settle_funding_rate_ppb();
   ASSERT_GT(rate_ppb, 0);
-  EXPECT_EQ(get_view(trader).positions.at(0).unsettled_funding, Money(rate_ppb * (version == 2 ? 100 : 1)));
+  // The payment waits for a fresh mark, at which a position that cannot afford it can close.
+  EXPECT_EQ(get_view(trader).positions.at(0).unsettled_funding, Money(0));
+  ASSERT_TRUE(exchange.set_market_state(market, MarketState::trading));
+  set_price(100);
+  EXPECT_EQ(get_view(trader).positions.at(0).unsettled_funding, Money(rate_ppb));
 }
 
-TEST_P(Containment, SettlementWithoutAPriceUsesTheMarkFromBeforeThePause) {
+TEST_F(Containment, SettlementWithoutAPriceUsesTheMarkFromBeforeThePause) {
   trade(trader, maker, 10, 100);
   advance_block();
   report_in_pause(1'000);
   ASSERT_TRUE(exchange.set_market_state(market, MarketState::settled));
-  EXPECT_EQ(finish_block<FillEvent>(trader).at(0).price, Price(version == 2 ? 1'000 : 100));
+  EXPECT_EQ(finish_block<FillEvent>(trader).at(0).price, Price(100));
 }
 
-TEST_P(Containment, ReversalOfABankruptIsolatedPositionLeavesTheCrossBalance) {
+TEST_F(Containment, ReversalOfABankruptIsolatedPositionLeavesTheCrossBalance) {
   open_isolated_long();
   PlaceOrder stop = make_stop(-51, 98);
   stop.reduce_only = false;
@@ -214,37 +206,37 @@ TEST_P(Containment, ReversalOfABankruptIsolatedPositionLeavesTheCrossBalance) {
   place(maker, 100, 82);
   set_price(82);
   advance_block();
-  EXPECT_EQ(get_view(trader).cross_equity == to_usd(500), version > 2);
+  EXPECT_EQ(get_view(trader).cross_equity, to_usd(500));
 }
 
-TEST_P(Containment, IsolatedPositionUnderWaterCannotGrow) {
+TEST_F(Containment, IsolatedPositionUnderWaterCannotGrow) {
   open_isolated_long();
   place(trader, 1, 92);
   set_price(92);
   place(maker, -1, 92);
-  EXPECT_EQ(get_position(trader), version == 2 ? 51 : 50);
-  EXPECT_EQ(get_view(trader).cross_equity == to_usd(500), version > 2);
+  EXPECT_EQ(get_position(trader), 50);
+  EXPECT_EQ(get_view(trader).cross_equity, to_usd(500));
 }
 
-TEST_P(Containment, GrowingIsolatedPositionTakesOnlyTheMarginOfTheAddedLots) {
+TEST_F(Containment, GrowingIsolatedPositionTakesOnlyTheMarginOfTheAddedLots) {
   open_isolated_long();
   set_price(96);
   trade(trader, maker, 5, 96);
-  EXPECT_EQ(get_view(trader).cross_equity, to_usd(500 - 48 - (version == 2 ? 180 : 0)));
+  EXPECT_EQ(get_view(trader).cross_equity, to_usd(500 - 48));
 }
 
-TEST_P(Containment, SettlementLeavesASolventAccountsOtherPosition) {
+TEST_F(Containment, SettlementLeavesASolventAccountsOtherPosition) {
   trade(trader, maker, 80, 100);
   trade(trader, maker, 10, 100, other_market);
   ASSERT_EQ(apply(trader, make_stop(-10, 90, other_market)), "ok");
   ASSERT_TRUE(exchange.set_market_state(market, MarketState::settled, Price(90)));
   advance_block();
   EXPECT_EQ(get_position(trader, market), 0);
-  EXPECT_EQ(get_position(trader, other_market), version == 2 ? 0 : 10);
-  EXPECT_EQ(get_view(trader).open_orders.size(), version == 2 ? 0 : 1);
+  EXPECT_EQ(get_position(trader, other_market), 10);
+  EXPECT_EQ(get_view(trader).open_orders.size(), 1);
 }
 
-TEST_P(Containment, FundingCountsReduceOnlyOrdersUpToThePosition) {
+TEST_F(Containment, FundingCountsReduceOnlyOrdersUpToThePosition) {
   trade(maker, trader, 60, 100);
   for (int count = 0; count < 2; ++count) {
     PlaceOrder bid = make_order(60, 102);
@@ -252,15 +244,15 @@ TEST_P(Containment, FundingCountsReduceOnlyOrdersUpToThePosition) {
     ASSERT_EQ(apply(trader, bid), "ok");
   }
   const int64_t rate_ppb = settle_funding_rate_ppb();
-  EXPECT_EQ(rate_ppb == exchange.get_market_status(other_market).funding_rate_ppb, version > 2);
+  EXPECT_EQ(rate_ppb, exchange.get_market_status(other_market).funding_rate_ppb);
 }
 
-TEST_P(Containment, FundingOmitsOrdersThatLackMargin) {
+TEST_F(Containment, FundingOmitsOrdersThatLackMargin) {
   place(trader, 100, 100);
   place(maker, 50, 95);
   set_price(96);
   const int64_t rate_ppb = settle_funding_rate_ppb();
-  EXPECT_EQ(rate_ppb == exchange.get_market_status(other_market).funding_rate_ppb, version > 2);
+  EXPECT_EQ(rate_ppb, exchange.get_market_status(other_market).funding_rate_ppb);
 }
 
 }  // namespace

@@ -14,10 +14,7 @@ void fire_dead_man_switches(State& state);
 // Whether a switch that covers `market` has expired and waits for its turn to fire. Its orders must not fill.
 bool has_expired_switch(const State& state, AccountIndex account, MarketId market);
 
-// Whether a switch that covers `market` fired so recently that an order signed before it can still arrive.
-bool has_fired_switch(const State& state, AccountIndex account, MarketId market);
-
-// From version 3, refuses every order and every change that could trade after one of these switches.
+// Refuses every order and every change that could trade while a switch that covers `market` has expired or just fired.
 [[nodiscard]] TradingResult check_switches(const State& state, AccountIndex account, MarketId market);
 
 int64_t count_switches(const State& state, AccountIndex account);

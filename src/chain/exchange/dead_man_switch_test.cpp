@@ -1,4 +1,4 @@
-// From protocol version 3, no order of any kind fills after its dead-man switch has expired.
+// No order of any kind fills after its dead-man switch has expired.
 #include "exchange/assertions_testing.hpp"
 #include "exchange/limits.hpp"
 
@@ -8,7 +8,7 @@ namespace {
 using namespace protocol;
 
 // `trader` is long 10, and a bid for 10 rests at 97.
-class DeadManSwitch : public VersionedVenueTest {
+class DeadManSwitch : public VenueTest {
  public:
   const MarketId market = add_market(make_test_market(), 100);
   const MarketId other_market = add_market(make_test_market("OTHERUSDC"), 100);
@@ -31,49 +31,47 @@ class DeadManSwitch : public VersionedVenueTest {
       ASSERT_EQ(apply(exchange.add_account(), SetDeadManSwitch{{}, 100}), "ok");
   }
 
-  void expect_fills_only_in_version_2() {
+  void expect_no_fill() {
     set_price(99);
     advance_block();
-    EXPECT_EQ(get_position(trader), version == 2 ? 0 : 10);
+    EXPECT_EQ(get_position(trader), 10);
   }
 };
-INSTANTIATE_TEST_SUITE_P(Version, DeadManSwitch, testing::Values(2, 3));
 
-TEST_P(DeadManSwitch, CancelsTheTriggerOrdersInItsScope) {
+TEST_F(DeadManSwitch, CancelsTheTriggerOrdersInItsScope) {
   ASSERT_EQ(apply(trader, make_stop(-10, 99)), "ok");
   ASSERT_EQ(apply(trader, make_stop(-10, 99, other_market)), "ok");
   expire_switch();
-  expect_fills_only_in_version_2();
+  expect_no_fill();
   EXPECT_EQ(get_view(trader).open_orders.at(0).order.market, other_market);
 }
 
-TEST_P(DeadManSwitch, RefusesOrdersOfEveryKindThatWereInFlight) {
+TEST_F(DeadManSwitch, RefusesOrdersOfEveryKindThatWereInFlight) {
   expire_switch();
   PlaceOrder market_order = make_order(-3, 0);
   market_order.type = OrderType::market;
   for (const PlaceOrder& order : {market_order, make_fill_or_kill(-3, 97), make_stop(-4, 99)})
-    EXPECT_EQ(apply(trader, order), version == 2 ? "ok" : "dead_man_switch_fired");
-  expect_fills_only_in_version_2();
+    EXPECT_EQ(apply(trader, order), "dead_man_switch_fired");
+  expect_no_fill();
 }
 
-TEST_P(DeadManSwitch, HoldsWhileItWaitsForItsTurn) {
+TEST_F(DeadManSwitch, HoldsWhileItWaitsForItsTurn) {
   const ClientOrderId id = place(trader, -3, 105);
   ASSERT_EQ(apply(trader, make_stop(-4, 99)), "ok");
   arm_other_switches();
   expire_switch();
   ASSERT_EQ(get_view(trader).open_orders.size(), 2);
-  const std::string_view expected = version == 2 ? "ok" : "dead_man_switch_fired";
-  EXPECT_EQ(apply(trader, AmendOrder{id, market, Price(97)}), expected);
-  EXPECT_EQ(apply(trader, make_order(-3, 97)), expected);
-  expect_fills_only_in_version_2();
+  EXPECT_EQ(apply(trader, AmendOrder{id, market, Price(97)}), "dead_man_switch_fired");
+  EXPECT_EQ(apply(trader, make_order(-3, 97)), "dead_man_switch_fired");
+  expect_no_fill();
 }
 
-TEST_P(DeadManSwitch, LateRenewalSavesNoOrder) {
+TEST_F(DeadManSwitch, LateRenewalSavesNoOrder) {
   ASSERT_EQ(apply(trader, make_stop(-10, 99)), "ok");
   arm_other_switches();
   expire_switch();
   ASSERT_EQ(apply(trader, SetDeadManSwitch{market, 1'000}), "ok");
-  expect_fills_only_in_version_2();
+  expect_no_fill();
 }
 
 }  // namespace

@@ -1,6 +1,4 @@
-// A deficit falls only on profit from the market that caused it, however the losing position closes.
-#include <gtest/gtest-spi.h>
-
+// A loss beyond a group's equity falls only on the other side of a mark that moved, and never on the fund.
 #include <random>
 
 #include "exchange/assertions_testing.hpp"
@@ -27,6 +25,15 @@ class Deficit : public VenueTest {
     ASSERT_TRUE(exchange.set_market_state(other_market, MarketState::trading));
     set_price(100, other_market);
     advance_block();
+  }
+
+  // The loser's 1,000 and its profit of 800 at the kept mark paid for a loss of 1,190. So it is bankrupt at 110 on the
+  // way from 140 to 100, and the short closes there.
+  void expect_short_to_pay_only_the_spent_profit() {
+    EXPECT_EQ(get_position(loser, other_market), 0);
+    EXPECT_GE(get_view(bystander).equity, to_usd(800));
+    EXPECT_GE(get_view(loser).equity, Money(0));
+    EXPECT_EQ(exchange.get_bad_debt(), Money(0));
   }
 
   const MarketId market = add_market(make_test_market(), 100);
@@ -101,13 +108,20 @@ TEST_F(Deficit, LossAtAnAnnouncedSettlementPriceCannotBeWithdrawn) {
   EXPECT_EQ(describe(exchange.withdraw(loser, to_usd(600))), "ok");
 }
 
+TEST_F(Deficit, WithdrawableAmountCountsAnAnnouncedPriceRightAfterDecoding) {
+  trade(loser, winner, 30, 100);
+  ASSERT_TRUE(exchange.set_market_state(market, MarketState::delisted, Price(80)));
+  advance_block();
+  EXPECT_EQ(get_view(loser).withdrawable, to_usd(100));
+  EXPECT_EQ(decode<Exchange>(encode(exchange)).value().get_account_view(loser), get_view(loser));
+}
+
 TEST_F(Deficit, BankruptWinnerRealizesNoUnpaidProfit) {
   const AccountIndex pairs_trader = add_account(to_usd(1'800));
   trade(pairs_trader, winner, 90, 100);
   trade(loser, pairs_trader, 90, 100, other_market);
   trade(loser, bystander, 1, 100, other_market);
-  set_price(30);
-  set_price(80, other_market);
+  set_prices({30, 80});
   advance_block();
   EXPECT_GE(get_view(bystander).equity, to_usd(1'000));
   EXPECT_EQ(exchange.get_bad_debt(), Money(0));
@@ -117,16 +131,15 @@ TEST_F(Deficit, SettlementCorrectsAKeptMarkAsAResumptionDoes) {
   hide_loss_behind_kept_mark();
   ASSERT_TRUE(exchange.set_market_state(other_market, MarketState::settled, Price(100)));
   advance_block();
-  EXPECT_GE(get_view(bystander).equity, to_usd(1'000));
-  EXPECT_EQ(exchange.get_bad_debt(), Money(0));
+  expect_short_to_pay_only_the_spent_profit();
 }
 
-TEST_F(Deficit, LossThatClosedInAPauseIsWrittenOff) {
+TEST_F(Deficit, LossThatClosedInAPauseIsNoBadDebt) {
   hide_loss_behind_kept_mark();
   trade(loser, winner, 70, 117);
   exchange = decode<Exchange>(encode(exchange)).value();
   resume_at_true_price();
-  EXPECT_EQ(get_view(bystander).equity, to_usd(1'000));
+  expect_short_to_pay_only_the_spent_profit();
 }
 
 TEST_F(Deficit, OlderLossCostsALaterBuyerNothing) {
@@ -134,7 +147,8 @@ TEST_F(Deficit, OlderLossCostsALaterBuyerNothing) {
   hide_loss_behind_kept_mark();
   trade(buyer, winner, 70, 117);
   resume_at_true_price();
-  for (const AccountIndex account : {buyer, bystander}) EXPECT_EQ(get_view(account).equity, to_usd(1'000));
+  EXPECT_GE(get_view(buyer).equity, to_usd(1'000));
+  expect_short_to_pay_only_the_spent_profit();
 }
 
 TEST_F(Deficit, DueStopOfAnIsolatedPositionOutlastsTheCrossLiquidation) {
@@ -146,7 +160,7 @@ TEST_F(Deficit, DueStopOfAnIsolatedPositionOutlastsTheCrossLiquidation) {
   trade(loser, winner, 40, 100);
   ASSERT_EQ(apply(loser, make_stop(-10, 95, other_market)), "ok");
   place(winner, 10, 88, other_market);
-  for (const MarketId id : {market, other_market}) set_price(88, id);
+  set_prices({70, 88});
   EXPECT_EQ(finish_block<LiquidationEvent>(loser).size(), 1);
   EXPECT_EQ(get_position(loser, other_market), 0);
 }
@@ -157,13 +171,12 @@ TEST_F(Deficit, StopOfAHedgeSpendsNoReserve) {
   trade(bystander, winner, 100, 100, other_market);
   ASSERT_EQ(apply(winner, make_stop(100, 110, other_market)), "ok");
   place(bystander, -100, 134, other_market);
-  set_price(150);
-  set_price(129, other_market);
+  set_prices({150, 129});
   advance_block();
   EXPECT_EQ(exchange.get_bad_debt(), Money(0));
 }
 
-class AnnouncedReserve : public Deficit {
+class AnnouncedSettlement : public Deficit {
  public:
   // Returns the position that is left after a stop in `other_market` meets a bid 4% below the mark.
   int64_t run_stop(Price announced_price) {
@@ -181,16 +194,13 @@ class AnnouncedReserve : public Deficit {
   }
 };
 
-TEST_F(AnnouncedReserve, AllowsAStopThatLeavesInitialMargin) { EXPECT_EQ(run_stop(Price(90)), 0); }
+TEST_F(AnnouncedSettlement, AllowsAStopThatLeavesInitialMargin) { EXPECT_EQ(run_stop(Price(90)), 0); }
 
-TEST_F(AnnouncedReserve, AllowsAStopThatLeavesMaintenanceMargin) { EXPECT_EQ(run_stop(Price(76)), 0); }
+TEST_F(AnnouncedSettlement, AllowsAStopThatLeavesMaintenanceMargin) { EXPECT_EQ(run_stop(Price(76)), 0); }
 
-TEST_F(AnnouncedReserve, KnownIssueX48CancelsAStopInAnotherMarket) {
-  const int64_t position = run_stop(Price(74));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(position, 0) << "X48: a solvent account's stop did not fill", "X48: ");
-}
+TEST_F(AnnouncedSettlement, AllowsAStopThatLeavesLessThanMaintenanceMargin) { EXPECT_EQ(run_stop(Price(74)), 0); }
 
-TEST_F(Deficit, KnownIssueX45FundPaysASecondAccountsBidOnAThinBook) {
+TEST_F(Deficit, FundPaysNoSecondAccountsBidOnAThinBook) {
   add_to_fund(to_usd(1'000));
   MarketParameters parameters = make_test_market();
   parameters.tiers = {{Money(0), 500, 250}};
@@ -201,8 +211,8 @@ TEST_F(Deficit, KnownIssueX45FundPaysASecondAccountsBidOnAThinBook) {
   parameters.tiers = {{Money(0), 2'000, 1'000}};
   ASSERT_TRUE(exchange.update_market(market, parameters));
   advance_block();
-  const Money equity = get_view(loser).equity + get_view(winner).equity;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(equity, to_usd(5'000)) << "X45: two accounts gained from the fund", "X45: ");
+  EXPECT_EQ(get_position(loser), 0);
+  EXPECT_LE(get_view(loser).equity + get_view(winner).equity, to_usd(5'000));
 }
 
 // Solvent accounts hold random cross positions, stops and resting orders. Then one mark of each market gaps or stays.
@@ -216,7 +226,8 @@ class RandomGap : public TestVenue {
     for (int64_t count = draw(2, 12); count > 0; --count) open_positions();
     for (int64_t count = draw(-10, 20); count > 0; --count) add_order();
     advance_block();
-    for (MarketId market = 0; market < 3; ++market) set_price(draw(0, 2) == 0 ? old_mark : draw(4'000, 16'000), market);
+    const auto draw_mark = [&] { return draw(0, 2) == 0 ? old_mark : draw(4'000, 16'000); };
+    set_prices({draw_mark(), draw_mark(), draw_mark()});
     for (int block = 0; block < 3; ++block) {
       advance_block();
       std::ranges::copy(select_events<FillEvent>(block_events), std::back_inserter(fills));
@@ -249,9 +260,10 @@ class RandomGap : public TestVenue {
   std::mt19937_64 random_;
 };
 
-TEST(RandomGaps, ChargeNoHolderMoreThanItsMarketMoved) {
+TEST(RandomGaps, LeaveNoBadDebtAndChargeNoHolderMoreThanItsMarketMoved) {
   for (uint64_t seed = 0; seed < get_property_seed_count(20'000); ++seed) {
     const RandomGap gap(seed);
+    ASSERT_EQ(gap.exchange.get_bad_debt(), Money(0)) << "seed " << seed;
     for (const FillEvent& fill : gap.fills) {
       if (fill.type != FillType::auto_deleverage) continue;
       const int64_t sign = fill.side == Side::buy ? 1 : -1;

@@ -5,12 +5,11 @@
 
 namespace tuvalo::exchange {
 
-// Closes `position`, or as much of it as the block's budget allows.
-// Returns false if a part closed at the mark, because the other side could not pay more.
-bool deleverage_position(State& state, AccountIndex account, Position& position, int64_t bankruptcy_price);
+// Closes `position` at `bankruptcy_price`, or as much of it as the block's budget allows.
+void deleverage_position(State& state, AccountIndex account, Position& position, int64_t bankruptcy_price);
 
-// Discards old and unfinished rankings. Call it only while no account waits for deleveraging, so that a cascade ranks
-// each side of a market once however long it lasts.
+// Discards old and unfinished rankings unless an account may wait for deleveraging, so that a cascade ranks each side
+// of a market once however long it lasts.
 void expire_rankings(State& state);
 
 }  // namespace tuvalo::exchange

@@ -4,14 +4,15 @@
 #include "exchange/bulk_cancel.hpp"
 #include "exchange/collateral.hpp"
 #include "exchange/dead_man_switch.hpp"
+#include "exchange/deleveraging.hpp"
 #include "exchange/funding.hpp"
 #include "exchange/liquidation.hpp"
+#include "exchange/mark_move.hpp"
 #include "exchange/market_state.hpp"
 #include "exchange/order_entry.hpp"
 #include "exchange/prefetch.hpp"
+#include "exchange/review.hpp"
 #include "exchange/settings.hpp"
-#include "exchange/settlement.hpp"
-#include "exchange/shortfall.hpp"
 #include "exchange/snapshot.hpp"
 #include "exchange/triggers.hpp"
 #include "exchange/views.hpp"
@@ -30,25 +31,12 @@ TradingResult add_net_deposit(State& state, Money amount) {
   return {};
 }
 
-// Resets what version 1 does not encode, which differs between validators that started from different snapshots.
-void leave_version_1(State& state) {
-  normalize_order_lists(state);
-  for (Market& market : state.markets) market.rankings = {};
-}
-
-void enter_version_3(State& state) {
-  repair_insurance(state);
-  for (AccountIndex index = 0; index < state.accounts.get_count(); ++index)
-    state.accounts[index].used_ids.mark_earlier_losses();
-}
-
 void set_height(State& state, uint64_t height) {
   const uint64_t period_count =
       height / recent_period_blocks - std::exchange(state.height, height) / recent_period_blocks;
   if (period_count == 0) return;
   for (Market& market : state.markets) {
     market.recent_marks = {MarkRange(), period_count == 1 ? market.recent_marks.front() : MarkRange()};
-    market.correction_period_count -= std::min<uint64_t>(market.correction_period_count, period_count);
   }
 }
 
@@ -88,12 +76,15 @@ Result<> Exchange::update_market(MarketId market, const protocol::MarketParamete
   if (parameters.tiers != old.tiers) {
     // Review levels assume the old maintenance margin.
     for (const Side side : both_sides) {
-      for (const auto& [level, account] : target.review_index[side]) state_->queue_review(account);
+      const AccountSet& holders = target.holders[side];
+      for (AccountIndex index = holders.find_from(0); index != no_index; index = holders.find_from(index + 1))
+        state_->add_to_review_queue(index);
     }
   }
   target.parameters = parameters;
   target.insurance_drawn = 0;
   target.derive_values();
+  update_mark_trust(*state_, target);
   state_->invalidate_valuations();
   return {};
 }
@@ -109,19 +100,17 @@ Result<> Exchange::set_market_state(MarketId market, protocol::MarketState marke
 Result<> Exchange::check_market_state(MarketId market, protocol::MarketState market_state,
                                       Price settlement_price) const {
   if (!has_market(*state_, market)) return make_error("market {} does not exist", market);
-  return check_state_change(*state_, state_->markets[market], market_state, settlement_price);
+  return check_state_change(state_->markets[market], market_state, settlement_price);
 }
 
-void Exchange::begin_block(uint64_t height, uint64_t time_ms, protocol::ProtocolVersion version) {
-  TUVALO_ASSERT(height >= state_->height && time_ms >= state_->time_ms && version >= state_->version);
-  if (state_->is_version_1() && version > state_->version) leave_version_1(*state_);
-  if (state_->is_before_version_3() && version >= 3) enter_version_3(*state_);
-  state_->version = version;
+void Exchange::begin_block(uint64_t height, uint64_t time_ms) {
+  TUVALO_ASSERT(height >= state_->height && time_ms >= state_->time_ms);
   set_height(*state_, height);
   state_->time_ms = time_ms;
   ++state_->block_count;
   state_->budget = {};
-  state_->are_shortfalls_current = false;
+  for (Market& market : state_->markets) update_mark_trust(*state_, market);
+  expire_rankings(*state_);
   state_->events.clear();
   // Room for the largest sweep. Untouched pages cost nothing, while growing would copy megabytes inside a block.
   state_->events.reserve(2 * order_match_steps_per_block);
@@ -129,18 +118,18 @@ void Exchange::begin_block(uint64_t height, uint64_t time_ms, protocol::Protocol
   fire_dead_man_switches(*state_);
 }
 
+void Exchange::update_marks() { move_marks(*state_); }
+
 void Exchange::end_block() {
-  update_shortfalls(*state_);
   update_funding(*state_);
-  update_shortfalls(*state_);
+  move_marks(*state_);
   // Triggers go first, so that a stop can close a position that the same mark would liquidate.
   fire_triggers(*state_);
-  if (run_liquidations(*state_)) close_settled_markets(*state_);
-  if (!state_->bankrupt_accounts.empty()) {
-    // Matching resumes in the markets whose bankrupt positions have closed.
-    compute_shortfalls(*state_);
-    fire_triggers(*state_);
-  }
+  check_changed_accounts(*state_);
+  state_->is_review_behind = state_->move.is_active() || !review_accounts(*state_);
+  const auto is_suspended = [&](const Market& market) { return market.is_matching_suspended(state_->time_ms); };
+  if (!state_->is_review_behind && std::ranges::none_of(state_->markets, is_suspended)) run_liquidations(*state_);
+  if (!state_->move.is_active()) close_settled_markets(*state_);
   remove_cancelled_orders(*state_);
   trim_unbacked_state(*state_);
 }
@@ -149,10 +138,10 @@ TradingResult Exchange::set_oracle_price(MarketId market, Price price) {
   if (!has_market(*state_, market)) return refuse(TradingRefusal::unknown_market);
   // A market is paused because its feed is not trusted, so a report can only confirm its mark.
   const protocol::MarketStatus& status = state_->markets[market].status;
-  if (status.state == MarketState::paused && price != status.oracle_price && !state_->is_before_version_3()) {
+  if (status.state == MarketState::paused && price != status.oracle_price) {
     return refuse(TradingRefusal::market_paused);
   }
-  return set_mark(*state_, state_->markets[market], price);
+  return report_price(*state_, state_->markets[market], price);
 }
 
 TradingResult Exchange::deposit(AccountIndex account, Money amount) {
@@ -167,11 +156,9 @@ TradingResult Exchange::withdraw(AccountIndex account, Money amount) {
   if (account >= get_account_count()) return refuse(TradingRefusal::unknown_account);
   if (amount.value <= 0) return refuse(TradingRefusal::invalid_amount);
   if (state_->treasury.bad_debt > 0) return refuse(TradingRefusal::withdrawals_gated);
-  update_shortfalls(*state_);
-  if (has_pending_bankruptcy(*state_)) return refuse(TradingRefusal::liquidation_pending);
   const WithdrawalLimit limit = compute_withdrawal_limit(*state_, account);
   if (amount.value > limit.amount) return refuse(limit.refusal);
-  // Unrealized profit can exceed the deposits until the losing side has been liquidated.
+  // Unrealized profit can exceed the deposits while an inherited bankruptcy waits.
   if (amount.value > state_->treasury.net_deposits) return refuse(TradingRefusal::withdrawals_gated);
   state_->treasury.net_deposits -= amount.value;
   add_cash(state_->accounts[account], -amount.value);
@@ -188,7 +175,6 @@ TradingResult Exchange::deposit_to_insurance_fund(Money amount) {
 
 TradingResult Exchange::apply(AccountIndex account, const protocol::TradingAction& action, bool keeps_hashed_ids) {
   if (account >= get_account_count()) return refuse(TradingRefusal::unknown_account);
-  update_shortfalls(*state_);
   Account& owner = state_->accounts[account];
   BlockWork& work = state_->get_block_work(owner);
   // The first action of a block values the account's positions.
@@ -295,7 +281,7 @@ void Exchange::decode_from(Decoder& decoder) {
   if (decoder.read<crypto::Hash>() != crypto::compute_sha256(body)) {
     return decoder.fail("the exchange state does not match its checksum");
   }
-  compute_shortfalls(*state);
+  derive_reported_markets(*state);
   state_ = std::move(state);
 }
 

@@ -2,8 +2,9 @@
 // It uses integers only and reads no clock, so equal calls give equal events and an equal encoding on every host.
 // It knows accounts by dense index; keys, signatures and oracle aggregation belong to the caller.
 //
-// For each block call begin_block(), then any prices, transfers and actions in order, then end_block(), and read
-// get_events(). Encode only between end_block() and the next begin_block(). Const functions may run concurrently.
+// For each block call begin_block(), then set the prices and call update_marks(), then any transfers and actions in
+// order, then end_block(), and read get_events(). Encode only between end_block() and the next begin_block(). Const
+// functions may run concurrently.
 #pragma once
 
 #include <memory>
@@ -59,25 +60,26 @@ class Exchange {
   [[nodiscard]] Result<protocol::MarketId> add_market(const protocol::MarketParameters& parameters);
   // The name, tick and lot cannot change. The market's insurance budget starts anew.
   [[nodiscard]] Result<> update_market(protocol::MarketId market, const protocol::MarketParameters& parameters);
-  // Call it inside a block of version 2 or later. `settled` is final, and closes every position at `settlement_price`,
-  // or at the last mark if that is zero. From version 3, `delisted` may announce such a price. The other states require
-  // a `settlement_price` of zero.
+  // Call it inside a block. `settled` is final, and closes every position at `settlement_price`, or at the last report
+  // if that is zero. `delisted` and `paused` may announce such a price. `trading` requires a `settlement_price` of
+  // zero.
   [[nodiscard]] Result<> set_market_state(protocol::MarketId market, protocol::MarketState market_state,
                                           protocol::Price settlement_price = {});
   // The error that set_market_state() would return.
   [[nodiscard]] Result<> check_market_state(protocol::MarketId market, protocol::MarketState market_state,
                                             protocol::Price settlement_price) const;
 
-  // Discards the previous block's events and fires expired dead-man switches. `version` selects the rules.
-  // No argument may decrease.
-  void begin_block(uint64_t height, uint64_t time_ms,
-                   protocol::ProtocolVersion version = protocol::latest_protocol_version);
+  // Discards the previous block's events and fires expired dead-man switches. No argument may decrease.
+  void begin_block(uint64_t height, uint64_t time_ms);
   // Does a bounded amount of funding, liquidation and trigger work. The rest waits for the next block.
   void end_block();
 
-  // Sets the mark, fresh as of this block's time. Repeat an unchanged price to keep it fresh. A paused market refuses
+  // Reports a price, fresh as of this block's time. Repeat an unchanged price to keep it fresh. A paused market refuses
   // any other price.
   [[nodiscard]] TradingResult set_oracle_price(protocol::MarketId market, protocol::Price price);
+  // Moves all marks together to the reported prices, and closes on the way each group that they would bankrupt. If that
+  // exceeds the block's work, later calls continue it.
+  void update_marks();
   [[nodiscard]] TradingResult deposit(AccountIndex account, protocol::Money amount);
   [[nodiscard]] TradingResult withdraw(AccountIndex account, protocol::Money amount);
   [[nodiscard]] TradingResult deposit_to_insurance_fund(protocol::Money amount);

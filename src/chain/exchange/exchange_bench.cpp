@@ -148,7 +148,7 @@ BENCHMARK(measure_snapshot)->Iterations(1);
 void measure_cascade(benchmark::State& state) {
   while (state.KeepRunning()) {
     const auto scale = static_cast<uint32_t>(state.range(0));
-    CascadeVenue venue(protocol::latest_protocol_version, scale);
+    CascadeVenue venue(scale);
     venue.crash();
     double worst_seconds = 0;
     int block_count = 0;

@@ -106,23 +106,29 @@ TEST_F(Rules, IsolatedLossStopsAtItsMargin) {
   EXPECT_EQ(exchange.get_balance(trader), to_usd(800));
 }
 
-TEST_F(Rules, BadDebtGatesWithdrawalsUntilRepaid) {
-  add_market(make_test_market(), 100);
-  const MarketId other = add_market(make_test_market("OTHERUSDC"), 100);
-  const AccountIndex bankrupt = add_account(to_usd(100));
-  const AccountIndex winner = add_account(to_usd(200));
-  const AccountIndex flat = add_account(to_usd(50));
-  trade(bankrupt, winner, 10, 100);
-  trade(add_account(to_usd(1'000)), winner, 10, 100, other);
-  // The only short gains 500 here and loses 700 in a paused market, so it cannot absorb the long's deficit of 400.
-  set_price(50);
-  set_price(170, other);
-  ASSERT_TRUE(exchange.set_market_state(other, MarketState::paused));
-  EXPECT_THAT(finish_block<WriteOffEvent>(), testing::ElementsAre(WriteOffEvent{to_usd(400)}));
-  EXPECT_EQ(exchange.get_balance(flat), to_usd(50));
-  EXPECT_EQ(describe(exchange.withdraw(flat, to_usd(50))), "withdrawals_gated");
-  add_to_fund(to_usd(400));
-  EXPECT_EQ(describe(exchange.withdraw(flat, to_usd(50))), "ok");
+TEST_F(Rules, OpenInterestCapBlocksOnlyFillsThatRaiseIt) {
+  MarketParameters parameters = make_test_market();
+  parameters.max_open_interest = to_usd(1'000);
+  add_market(parameters, 100);
+  const AccountIndex buyer = add_account(to_usd(10'000));
+  const AccountIndex seller = add_account(to_usd(10'000));
+  const AccountIndex newcomer = add_account(to_usd(10'000));
+  trade(buyer, seller, 8, 100);
+  place(seller, -20, 100);
+  EXPECT_EQ(apply(newcomer, make_fill_or_kill(3, 100)), "fill_or_kill_unfilled");
+  // A partial fill of 2 would show the open interest.
+  const ClientOrderId id = place(newcomer, 3, 100);
+  EXPECT_THAT(finish_block<OrderCancelledEvent>(),
+              testing::ElementsAre(OrderCancelledEvent{id, 0, CancelReason::open_interest_cap, Size(3)}));
+  place(newcomer, 2, 100);
+  ASSERT_EQ(apply(seller, CancelAll{}), "ok");
+
+  // Above the cap, a position closes against a new one, and a reversal stops at zero.
+  set_price(105);
+  place(newcomer, 20, 105);
+  place(buyer, -12, 105);
+  EXPECT_EQ(get_position(buyer), 0);
+  EXPECT_EQ(get_position(newcomer), 10);
 }
 
 TEST_F(Rules, EarlyCancelBlocksItsOrderFor40Blocks) {
@@ -172,26 +178,24 @@ TEST_F(Limits, OneOrderFillsNoMoreThanABlockCanSettle) {
 }
 
 TEST_F(Limits, MatchStepsAreBoundedPerBlock) {
-  start_on_version(2);
   add_market(make_test_market(), 100);
   const AccountIndex maker = add_account(to_usd(100'000'000));
   const AccountIndex taker = add_account(to_usd(100'000'000));
   for (uint32_t count = 0; count < max_resting_orders_per_account; ++count) place(maker, -1, 100);
   EXPECT_EQ(apply(maker, make_order(-1, 100)), "too_many_orders");
 
-  place(taker, 40'000, 100);
-  EXPECT_EQ(get_position(taker), 40'000);
+  place(taker, 4'000, 100);
+  EXPECT_EQ(get_position(taker), 4'000);
   advance_block();
   place(taker, 80'000, 100);
   place(taker, 40'000, 100);
-  EXPECT_EQ(get_position(taker),
-            40'000 + max_account_steps + order_match_steps_per_block + guaranteed_match_steps_per_order);
+  EXPECT_EQ(get_position(taker), 4'000 + max_account_steps + shared_step_threshold + guaranteed_match_steps_per_order);
   EXPECT_THAT(finish_block<OrderCancelledEvent>(),
               testing::AllOf(testing::SizeIs(2),
                              testing::Each(testing::Field(&OrderCancelledEvent::reason, CancelReason::match_limit))));
   EXPECT_EQ(apply(maker, CancelAll{}), "ok");
   EXPECT_THAT(get_view(maker).open_orders, testing::IsEmpty());
-  for (int block = 0; block < 8; ++block) advance_block();
+  for (int block = 0; block < 16; ++block) advance_block();
   EXPECT_EQ(exchange.get_resting_order_count(), 0);
 }
 

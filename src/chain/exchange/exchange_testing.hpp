@@ -31,10 +31,7 @@ inline protocol::MarketParameters make_test_market(std::string name = "TESTUSDC"
 // An exchange with a block always open, whose setup calls must succeed. Orders go to market 0 unless changed.
 class TestVenue {
  public:
-  explicit TestVenue(protocol::ProtocolVersion first_version = protocol::latest_protocol_version)
-      : version(first_version) {
-    exchange.begin_block(height, time_ms, version);
-  }
+  TestVenue() { exchange.begin_block(height, time_ms); }
 
   protocol::MarketId add_market(const protocol::MarketParameters& parameters, int64_t price) {
     const protocol::MarketId market = exchange.add_market(parameters).value();
@@ -50,6 +47,14 @@ class TestVenue {
 
   void set_price(int64_t price, protocol::MarketId market = 0) {
     TUVALO_ASSERT(exchange.set_oracle_price(market, protocol::Price(price)));
+    exchange.update_marks();
+  }
+
+  // Moves the marks of markets 0, 1 and so on together.
+  void set_prices(std::initializer_list<int64_t> prices) {
+    protocol::MarketId market = 0;
+    for (const int64_t price : prices) TUVALO_ASSERT(exchange.set_oracle_price(market++, protocol::Price(price)));
+    exchange.update_marks();
   }
 
   // A positive `size` buys and a negative one sells.
@@ -88,7 +93,7 @@ class TestVenue {
   void advance_block(uint64_t elapsed_ms = 50) {
     exchange.end_block();
     block_events.assign(exchange.get_events().begin(), exchange.get_events().end());
-    exchange.begin_block(++height, time_ms += elapsed_ms, version);
+    exchange.begin_block(++height, time_ms += elapsed_ms);
   }
 
   int64_t get_position(AccountIndex account, protocol::MarketId market = 0) const {
@@ -99,7 +104,6 @@ class TestVenue {
   }
 
   Exchange exchange;
-  protocol::ProtocolVersion version;
   uint64_t height = 1;
   uint64_t time_ms = 0;
   protocol::ClientOrderId last_id = 0;
@@ -124,8 +128,7 @@ class CascadeVenue : public TestVenue {
   static constexpr uint32_t liquidation_count = 11'000;
   static constexpr protocol::MarketId market_count = 120;
 
-  explicit CascadeVenue(protocol::ProtocolVersion first_version = protocol::latest_protocol_version, uint32_t scale = 1)
-      : TestVenue(first_version) {
+  explicit CascadeVenue(uint32_t scale = 1) {
     for (int market = 0; market < market_count; ++market)
       add_market(make_test_market(fmt::format("M{}", market)), 1'000);
     for (uint32_t pair = 0; pair < 20'000 * scale; ++pair) {
@@ -141,10 +144,11 @@ class CascadeVenue : public TestVenue {
 
   void crash() {
     for (protocol::MarketId market = 0; market < market_count; ++market) {
-      set_price(900, market);
+      TUVALO_ASSERT(exchange.set_oracle_price(market, protocol::Price(900)));
       for (int64_t price = 895; price < 900; ++price)
         place(maker_, market == 0 ? 10'000 : market < 10 ? 1'200 : 100, price, market);
     }
+    exchange.update_marks();
   }
 
  private:

@@ -17,14 +17,12 @@ Wide compute_impact_excess(State& state, const Market& market, Side side, int64_
   int level_count = 0;
   int order_count = 0;
   int64_t price = 0;
-  // Versions 1 and 2 also count depth that no taker could fill.
-  const bool counts_all = state.is_before_version_3();
-  const int64_t limit_price = counts_all ? market.get_worst_price(side) : market.band_limit[get_opposite(side)];
+  const int64_t limit_price = market.band_limit[get_opposite(side)];
   MakerSimulator makers(state, market);
   visit_open_orders(state, market.id, side, limit_price, [&](const Order& order) {
     if (std::exchange(price, order.price) != order.price && ++level_count > max_impact_levels) return false;
-    if (++order_count > max_impact_orders && !state.is_version_1()) return false;
-    const int64_t taken = counts_all ? std::min(lots, order.size) : makers.fill_order(order, lots);
+    if (++order_count > max_impact_orders) return false;
+    const int64_t taken = makers.fill_order(order, lots);
     if (taken == 0) return true;
     excess += multiply(get_sign(side) * (price - market.get_mark()), taken);
     lots -= taken;
@@ -50,9 +48,7 @@ void settle_interval(Market& market, uint64_t time_ms) {
   const int64_t cap = market.parameters.max_funding_rate_ppm * (ppb_scale / ppm_scale);
   const int64_t rate = clamp_to((premium + adjustment) / intervals_per_premium_period, -cap, cap) *
                        std::exchange(market.premium_sample_count, 0) / funding_samples_per_interval;
-  market.funding_index += multiply(rate, market.lot_value);
-  // Doubled because a mark that rises to offset the payment also raises maintenance margin, by up to half as much.
-  market.funding_drift += 2 * static_cast<int64_t>(divide_up(multiply(std::abs(rate), market.lot_value), ppb_scale));
+  market.due_funding += multiply(rate, market.lot_value);
   market.status.funding_rate_ppb = rate;
   market.status.funding_time_ms = time_ms - time_ms % protocol::funding_interval_ms;
 }
@@ -66,11 +62,8 @@ void update_funding(State& state) {
   const bool has_interval_ended =
       state.time_ms / protocol::funding_interval_ms != previous_ms / protocol::funding_interval_ms;
   for (Market& market : state.markets) {
-    if (has_interval_ended && market.premium_sample_count > 0) {
-      settle_interval(market, state.time_ms);
-      state.invalidate_valuations();
-    }
-    if (market.is_active(state.time_ms)) sample_premium(state, market);
+    if (has_interval_ended && market.premium_sample_count > 0) settle_interval(market, state.time_ms);
+    if (market.is_active(state.time_ms) && !market.is_matching_suspended(state.time_ms)) sample_premium(state, market);
   }
 }
 

@@ -1,4 +1,4 @@
-// Bounds the runs of one account's client order ids from protocol version 3 on.
+// Bounds the runs of one account's client order ids.
 // docs/trading-rules.md, "Client order ids", has the rule.
 #pragma once
 

@@ -21,7 +21,7 @@ PlaceOrder make_reduce_only(PlaceOrder order) {
   return order;
 }
 
-TEST_F(Incident, HyperliquidJellySqueezeCostsOnlyTheMarketsBudget) {
+TEST_F(Incident, HyperliquidJellySqueezeCostsTheFundNothing) {
   MarketParameters jelly = make_fine_market(3, 1'000);
   jelly.insurance_budget = to_usd(5'000);
   add_market(jelly, 10);
@@ -39,9 +39,9 @@ TEST_F(Incident, HyperliquidJellySqueezeCostsOnlyTheMarketsBudget) {
   const auto fills = finish_block<FillEvent>(buyer);
   ASSERT_EQ(fills.size(), 1);
   EXPECT_EQ(fills[0].type, FillType::auto_deleverage);
-  EXPECT_EQ(format_price(fills[0].price, jelly), "0.017");
+  EXPECT_EQ(format_price(fills[0].price, jelly), "0.012");
   EXPECT_EQ(fills[0].size, Size(1'000'000));
-  EXPECT_EQ(get_fund(), to_usd(995'000));
+  EXPECT_EQ(get_fund(), to_usd(1'000'000));
   EXPECT_EQ(exchange.get_balance(seller), Money(0));
   EXPECT_EQ(get_view(bystander), bystander_before);
 }
@@ -67,8 +67,9 @@ TEST_F(Incident, October2025DeleveragingClosesOnlyTheNeededSize) {
   trade(add_account(to_usd(1'000)), second, 4, 100);
   advance_block();
 
+  // What both shorts would have at the new price, if nobody were bankrupt.
+  const Money equity_before = get_view(first).equity + get_view(second).equity + to_usd(14 * 15);
   set_price(85);
-  const Money equity_before = get_view(first).equity + get_view(second).equity;
   std::vector<std::tuple<AccountIndex, int64_t, int64_t>> closed;
   advance_block();
   for (const auto& [account, event] : block_events) {
@@ -89,7 +90,8 @@ TEST_F(Incident, DydxHaltLastPositionsCloseAndBlocksGoOn) {
   place(seller, 10, 88);
   set_price(88);
   advance_block();
-  EXPECT_EQ(get_fund(), to_usd(980));
+  EXPECT_EQ(get_fund(), to_usd(1'000));
+  EXPECT_EQ(exchange.get_balance(seller), to_usd(1'100));
   EXPECT_EQ(get_position(buyer), 0);
   EXPECT_EQ(get_position(seller), 0);
 
@@ -112,7 +114,7 @@ TEST_F(Incident, DydxRestartWaitsForAFreshPrice) {
   advance_block();
   // The last report before the halt arrives too late for its block's liquidations.
   exchange.end_block();
-  set_price(92);
+  ASSERT_TRUE(exchange.set_oracle_price(0, Price(92)));
   exchange.begin_block(++height, time_ms += 8 * funding_interval_ms);
 
   EXPECT_EQ(apply(add_account(to_usd(1'000)), make_order(1, 101)), "stale_oracle");

@@ -52,7 +52,7 @@ inline constexpr uint32_t trim_interval_blocks = 1'024;  // Between two checks o
 // Work per block. A match step is one resting order or one deleveraged account that a taker visits.
 inline constexpr int64_t order_match_steps_per_block = 1 << 16;
 // No order gets shared steps once this many are used, because settling a fill costs several times more than matching
-// it. From version 3 it is also the most that one order gets.
+// it. It is also the most that one order gets.
 inline constexpr int64_t shared_step_threshold = 8'192;
 // Once all accounts have matched this many of their own steps, each keeps only its reserved steps.
 inline constexpr int64_t account_steps_per_block = 4'096;
@@ -69,24 +69,14 @@ inline constexpr int64_t deferred_cancels_per_turn = 16;
 // These count positions valued and orders cancelled.
 inline constexpr int64_t dead_man_work_per_block = 1 << 15;
 inline constexpr int64_t work_per_dead_man_switch = 8;
-inline constexpr int64_t discovery_work_per_block = 60'000;
-// Review gets what discovery leaves, within these bounds.
-inline constexpr int64_t min_review_work_per_block = 4'000;
-inline constexpr int64_t review_work_per_block = 20'000;
+inline constexpr int64_t discovery_work_per_block = 150'000;
+inline constexpr int64_t review_work_per_block = 40'000;  // Besides one review for each account that the block changed.
 inline constexpr int64_t liquidation_work_per_block = 30'000;
 // Positions that are valued in one pass over an account cost less than those found one at a time.
 inline constexpr int64_t positions_per_work_unit = 8;
-// Liquidation waits this long for discovery to finish, so that the worst account of a cascade goes first.
-inline constexpr uint32_t max_discovery_wait_blocks = 4;
+inline constexpr size_t holders_per_ranking_batch = 16;
 inline constexpr uint64_t deleverage_ranking_lifetime_ms = 1'000;
 inline constexpr int max_impact_levels = 1'000;
 inline constexpr int max_impact_orders = 4'096;
-
-// The values that differ in blocks of protocol version 1.
-namespace version_1 {
-inline constexpr int64_t guaranteed_match_steps_per_order = 64;
-inline constexpr int64_t liquidation_match_steps_per_block = 8'192;
-inline constexpr int64_t work_per_dead_man_switch = 1;
-}  // namespace version_1
 
 }  // namespace tuvalo::exchange

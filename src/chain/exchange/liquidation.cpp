@@ -5,8 +5,6 @@
 #include "exchange/margin.hpp"
 #include "exchange/matching.hpp"
 #include "exchange/prefetch.hpp"
-#include "exchange/review.hpp"
-#include "exchange/settlement.hpp"
 #include "exchange/triggers.hpp"
 
 namespace tuvalo::exchange {
@@ -16,191 +14,180 @@ constexpr int64_t max_slices_per_position = 5;
 // The fixed cost of one account's turn, in the units of `liquidation_work_per_block`.
 constexpr int64_t work_per_account = 4;
 
-// Values one margin group while its positions close, at a cost that does not depend on their number.
-class GroupValuation {
+enum class TurnKind : uint8_t {
+  first,    // Restores maintenance margin.
+  resumed,  // The same, after the previous block's budget interrupted it.
+  closing   // Closes every position.
+};
+
+// One turn of one margin group.
+class GroupLiquidation {
  public:
-  GroupValuation(const State& state, Account& account, std::span<Position*> fresh_positions)
-      : state_(state),
-        account_(account),
-        member_(*fresh_positions.front()),
-        other_loss_(compute_group_loss(state, account, member_)) {
-    for (const Position* position : fresh_positions)
-      settled_maintenance_ += compute_settled_maintenance(state, *position);
+  GroupLiquidation(State& state, AccountIndex index, std::optional<MarketId> isolated_market, TurnKind kind)
+      : state_(state), index_(index), account_(state.accounts[index]), isolated_market_(isolated_market), kind_(kind) {
+    if (isolated_market) {
+      add_position(*account_.positions.find(*isolated_market));
+      return;
+    }
+    for (Position& position : account_.positions) {
+      if (!position.is_isolated()) add_position(position);
+    }
   }
 
-  Margins get_margins() const {
-    return release_settled_maintenance(get_group_margins(state_, account_, member_), settled_maintenance_);
-  }
+  void run() {
+    if (positions_.empty() || (kind_ != TurnKind::closing && !get_margins().is_under_water())) return;
+    bool& is_liquidating = isolated_market_ ? positions_.front()->is_liquidating : account_.is_liquidating;
+    if (!std::exchange(is_liquidating, true)) {
+      const Margins margins = get_margins();
+      state_.emit(index_, protocol::LiquidationEvent{isolated_market_, saturate_money(margins.equity),
+                                                     saturate_money(margins.maintenance)});
+    }
+    const CancelFilter filter{.market = isolated_market_, .spares_due_isolated_triggers = !isolated_market_};
+    BlockBudget& budget = state_.budget;
+    budget.liquidation_work -=
+        std::ssize(positions_) + cancel_orders(state_, index_, filter, CancelReason::liquidation);
+    std::ranges::sort(positions_, {}, [&](const Position* position) {
+      return std::pair(-state_.markets[position->market].compute_maintenance_margin(position->get_lots()),
+                       position->market);
+    });
 
-  // Only `reduce` may change `position` or ask for its bankruptcy price.
-  void reduce_position(const Position& position, const auto& reduce) {
-    const Market& market = state_.markets[position.market];
-    const Wide old_maintenance = compute_settled_maintenance(state_, position);
-    other_loss_ = other_loss_ - compute_recent_loss(market, position);
-    reduce();
-    other_loss_ = other_loss_ + compute_recent_loss(market, position);
-    settled_maintenance_ += compute_settled_maintenance(state_, position) - old_maintenance;
-  }
+    // Half of the budget stays for deleveraging, or a supply of one-lot orders would make the turns last for ever.
+    const int64_t kept_steps = kind_ == TurnKind::first ? 0 : budget.liquidation_steps / 2;
+    const int64_t kept_work = kind_ == TurnKind::first ? 0 : budget.liquidation_work / 2;
+    budget.liquidation_steps -= kept_steps;
+    budget.liquidation_work -= kept_work;
+    for (Position* position : positions_) sell_on_book(*position);
+    budget.liquidation_steps += kept_steps;
+    budget.liquidation_work += kept_work;
+    for (Position* position : positions_) deleverage(*position);
 
-  int64_t get_bankruptcy_price(const Position& position) const {
-    const Market& market = state_.markets[position.market];
-    if (state_.is_before_version_3()) return compute_bankruptcy_price(market, position, get_margins(), std::nullopt);
-    return compute_bankruptcy_price(market, position, get_margins(),
-                                    other_loss_ + compute_recent_loss(market, position));
-  }
-
-  // `older_loss` went unpaid. A corrected mark, whose profit hid it, does not explain it.
-  Wide compute_unexplained_deficit(Wide older_loss) const {
-    return -get_margins().equity - other_loss_.compute_total() + std::min(older_loss, other_loss_.corrected);
+    is_liquidating = get_margins().is_under_water();
+    if (kind_ != TurnKind::closing && !budget.can_liquidate() && get_margins().needs_backstop())
+      state_.interrupted_liquidation = index_;
   }
 
  private:
-  const State& state_;
+  void add_position(Position& position) {
+    const Market& market = state_.markets[position.market];
+    if (position.size == 0 || !market.is_fresh(state_.time_ms)) return;
+    positions_.push_back(&position);
+    settled_maintenance_ += compute_settled_maintenance(market, position);
+  }
+
+  // Its cost does not depend on the number of positions.
+  Margins get_margins() const {
+    return release_settled_maintenance(get_group_margins(state_, account_, *positions_.front()), settled_maintenance_);
+  }
+
+  // Sends slices of `position` to the book until the turn's goal is met or a slice does not fill.
+  void sell_on_book(Position& position) {
+    Market& market = state_.markets[position.market];
+    const Side side = get_opposite(position.get_side());
+    const auto slice =
+        static_cast<int64_t>(std::max(divide_up(market.parameters.liquidation_slice_notional.value, market.lot_value),
+                                      divide_up(position.get_lots(), max_slices_per_position)));
+    while (position.size != 0 && !market.is_settled() && state_.budget.can_liquidate()) {
+      const Margins margins = get_margins();
+      if (kind_ != TurnKind::closing && !margins.is_under_water()) return;
+      Taker taker{.account = index_,
+                  .side = side,
+                  .limit_price = compute_bankruptcy_price(market, position, margins),
+                  .remaining_size = std::min(slice, position.get_lots()),
+                  .reduce_only = true,
+                  .is_liquidation = true,
+                  .steps_left = state_.budget.liquidation_steps};
+      match(state_, market, taker);
+      state_.budget.liquidation_steps = taker.steps_left;
+      if (taker.remaining_size > 0) return;
+    }
+  }
+
+  void deleverage(Position& position) {
+    if (position.size == 0 || !state_.budget.can_liquidate()) return;
+    const Market& market = state_.markets[position.market];
+    const Margins margins = get_margins();
+    if (kind_ != TurnKind::closing && !margins.needs_backstop()) return;
+    // Final settlement closes a solvent group's position at a better price.
+    if (market.has_final_mark() && margins.equity >= 0) return;
+    settled_maintenance_ -= compute_settled_maintenance(market, position);
+    deleverage_position(state_, index_, position, compute_bankruptcy_price(market, position, margins));
+    settled_maintenance_ += compute_settled_maintenance(market, position);
+  }
+
+  State& state_;
+  AccountIndex index_;
   Account& account_;
-  const Position& member_;
-  RecentLoss other_loss_;  // Of all positions but the one being reduced.
+  std::optional<MarketId> isolated_market_;
+  TurnKind kind_;
+  boost::container::small_vector<Position*, 8> positions_;  // The group's open positions that have a fresh mark.
   Wide settled_maintenance_ = 0;
 };
 
-// Sends slices of `position` to the book until the group is healthy or a slice does not fill.
-void liquidate_on_book(State& state, AccountIndex account, Position& position, const GroupValuation& valuation) {
-  Market& market = state.markets[position.market];
-  const Side side = get_opposite(position.get_side());
-  const auto slice =
-      static_cast<int64_t>(std::max(divide_up(market.parameters.liquidation_slice_notional.value, market.lot_value),
-                                    divide_up(position.get_lots(), max_slices_per_position)));
-  while (position.size != 0 && !market.is_settled() && state.can_continue_liquidation()) {
-    const Margins margins = valuation.get_margins();
-    if (!margins.is_under_water()) return;
-    const int64_t bankruptcy_price = valuation.get_bankruptcy_price(position);
-    const bool may_use_fund =
-        margins.needs_backstop() && get_sign(side) * (market.band_limit[side] - bankruptcy_price) > 0;
-    Taker taker{account,
-                std::nullopt,
-                side,
-                may_use_fund ? market.band_limit[side] : bankruptcy_price,
-                std::min(slice, position.get_lots()),
-                true,
-                bankruptcy_price,
-                state.budget.match_steps};
-    match(state, market, taker);
-    state.budget.match_steps = taker.steps_left;
-    if (taker.remaining_size > 0) return;
+// The groups of `account` that have a position for which `is_selected` is true.
+GroupList select_groups(const Account& account, const auto& is_selected) {
+  GroupList groups;
+  bool has_cross_position = false;
+  for (const Position& position : account.positions) {
+    if (position.size == 0 || !is_selected(position)) continue;
+    if (position.is_isolated()) groups.emplace_back(position.market);
+    has_cross_position = has_cross_position || !position.is_isolated();
   }
+  if (has_cross_position) groups.emplace_back();
+  return groups;
 }
 
-void deleverage_group(State& state, AccountIndex index, std::span<Position*> group, GroupValuation& valuation) {
-  const bool attributes_deficit = !state.is_before_version_3() && !group.front()->is_isolated();
-  const auto write_off_unexplained = [&](const Position& position, Wide older_loss) {
-    const Wide deficit = valuation.compute_unexplained_deficit(older_loss);
-    if (attributes_deficit && deficit > 0) write_off_amount(state, state.markets[position.market], index, deficit);
-  };
-  for (Position* position : group) {
-    if (position->size == 0 || !state.can_continue_liquidation() || !valuation.get_margins().needs_backstop()) continue;
-    // Final settlement closes a solvent group's position at a better price.
-    if (state.markets[position->market].is_settled() && valuation.get_margins().equity >= 0) continue;
-    const Wide older_loss = compute_recent_loss(state.markets[position->market], *position).older;
-    bool is_paid = true;
-    valuation.reduce_position(*position, [&] {
-      is_paid = deleverage_position(state, index, *position, valuation.get_bankruptcy_price(*position));
-    });
-    // At once, so that no other position bears more than its recent loss, in this block or a later one.
-    if (!is_paid) write_off_unexplained(*position, older_loss);
-  }
-  if (std::ranges::none_of(group, &Position::get_lots)) write_off_unexplained(*group.front(), 0);
-}
-
-// `group` holds the group's open positions that have a fresh mark.
-void liquidate_group(State& state, AccountIndex index, std::span<Position*> group, bool is_resumed) {
-  Account& account = state.accounts[index];
-  Position& first = *group.front();
-  GroupValuation valuation(state, account, group);
-  const Margins margins = valuation.get_margins();
-  if (!margins.is_under_water()) return;
-
-  const auto isolated_market = first.is_isolated() ? std::optional(first.market) : std::nullopt;
-  bool& is_liquidating = first.is_isolated() ? first.is_liquidating : account.is_liquidating;
-  if (!std::exchange(is_liquidating, true)) {
-    state.emit(index, protocol::LiquidationEvent{isolated_market, saturate_money(margins.equity),
-                                                 saturate_money(margins.maintenance)});
-  }
-  const CancelFilter filter{.market = isolated_market,
-                            .spares_due_isolated_triggers = !isolated_market && !state.is_before_version_3()};
-  state.budget.liquidation_work -= std::ssize(group) + cancel_orders(state, index, filter, CancelReason::liquidation);
-
-  std::ranges::sort(group, {}, [&](const Position* position) {
-    return std::pair(-state.markets[position->market].compute_maintenance_margin(position->get_lots()),
-                     position->market);
-  });
-  // A resumed turn keeps half of the budget for deleveraging, or a supply of one-lot orders would make it last for
-  // ever.
-  const int64_t kept_steps = is_resumed ? state.budget.match_steps / 2 : 0;
-  const int64_t kept_work = is_resumed ? state.budget.liquidation_work / 2 : 0;
-  state.budget.match_steps -= kept_steps;
-  state.budget.liquidation_work -= kept_work;
-  for (Position* position : group) {
-    valuation.reduce_position(*position, [&] { liquidate_on_book(state, index, *position, valuation); });
-  }
-  state.budget.match_steps += kept_steps;
-  state.budget.liquidation_work += kept_work;
-  deleverage_group(state, index, group, valuation);
-  is_liquidating = valuation.get_margins().is_under_water();
-  if (!state.budget.can_liquidate() && valuation.get_margins().needs_backstop() && !state.is_version_1()) {
-    state.interrupted_liquidation = index;
-  }
-}
-
-void liquidate_account(State& state, AccountIndex index, bool is_resumed) {
-  if (state.accounts[index].trigger_count > 0 && !state.is_version_1()) fire_account_triggers(state, index);
-  state.budget.liquidation_work -= work_per_account;
-  boost::container::small_vector<Position*, 8> cross_group;
-  for (Position& position : state.accounts[index].positions) {
-    if (position.size == 0) continue;
-    --state.budget.liquidation_work;
-    if (!state.markets[position.market].is_fresh(state.time_ms)) continue;
-    if (position.is_isolated()) {
-      std::array isolated_group{&position};
-      liquidate_group(state, index, isolated_group, is_resumed);
-    } else {
-      cross_group.push_back(&position);
-    }
-  }
-  if (!cross_group.empty()) liquidate_group(state, index, {cross_group.data(), cross_group.size()}, is_resumed);
-  // The review gives it new levels, or another turn if it is still under water.
+void run_turn(State& state, AccountIndex index, TurnKind kind, absl::FunctionRef<GroupList()> list_groups) {
+  if (state.accounts[index].trigger_count > 0) fire_account_triggers(state, index);
+  state.budget.liquidation_work -= work_per_account + state.accounts[index].open_position_count;
+  for (const std::optional<MarketId> group : list_groups()) GroupLiquidation(state, index, group, kind).run();
+  // The review gives it new levels, and another turn if it is still under water.
   state.queue_review(index);
 }
 
-// Whether an account with E/MM below `ratio`, in units of `ratio_scale`, waits for its turn or for the rest of it.
-bool has_backlog_below(const State& state, int64_t ratio) {
-  const auto& queue = state.liquidation_queue;
-  return state.interrupted_liquidation || (!queue.empty() && queue.begin()->first < ratio);
+void liquidate_account(State& state, AccountIndex index, TurnKind kind) {
+  run_turn(state, index, kind,
+           [&] { return select_groups(state.accounts[index], [](const Position& /*position*/) { return true; }); });
+}
+
+GroupList list_bankrupt_groups(State& state, AccountIndex index, bool needs_fresh_mark) {
+  Account& account = state.accounts[index];
+  return select_groups(account, [&](const Position& position) {
+    return (!needs_fresh_mark || state.markets[position.market].is_fresh(state.time_ms)) &&
+           get_group_margins(state, account, position).equity < 0;
+  });
 }
 
 }  // namespace
 
-bool run_liquidations(State& state) {
-  if (!state.is_version_1() && !has_backlog_below(state, 2 * ratio_scale / 3)) expire_rankings(state);
-  const bool is_discovery_complete = review_accounts(state);
-  if (is_discovery_complete) {
-    state.discovery_wait_blocks = 0;
-  } else if (state.discovery_wait_blocks < max_discovery_wait_blocks) {
-    ++state.discovery_wait_blocks;
-    return false;
-  }
-  state.budget.match_steps =
-      state.is_version_1() ? version_1::liquidation_match_steps_per_block : liquidation_match_steps_per_block;
-  if (const auto index = std::exchange(state.interrupted_liquidation, std::nullopt)) {
-    liquidate_account(state, *index, /*is_resumed=*/!state.is_before_version_3());
-  }
+void close_groups(State& state, AccountIndex index, absl::FunctionRef<GroupList()> list_groups) {
+  run_turn(state, index, TurnKind::closing, list_groups);
+}
+
+void close_inherited_bankruptcies(State& state) {
+  std::erase_if(state.inherited_bankruptcies, [&](AccountIndex index) {
+    const auto list_groups = [&] { return list_bankrupt_groups(state, index, /*needs_fresh_mark=*/true); };
+    if (!list_groups().empty()) {
+      const int64_t steps = std::exchange(state.budget.liquidation_steps, max_money);
+      const int64_t work = std::exchange(state.budget.liquidation_work, max_money);
+      close_groups(state, index, list_groups);
+      state.budget.liquidation_steps = steps;
+      state.budget.liquidation_work = work;
+    }
+    return list_bankrupt_groups(state, index, /*needs_fresh_mark=*/false).empty();
+  });
+}
+
+void run_liquidations(State& state) {
+  if (const auto index = std::exchange(state.interrupted_liquidation, std::nullopt))
+    liquidate_account(state, *index, TurnKind::resumed);
   auto& queue = state.liquidation_queue;
   AccountPrefetcher prefetcher(state);
   while (state.budget.can_liquidate() && !queue.empty()) {
     prefetcher.advance(queue.begin(), queue.end(), &RankedAccount::second);
     const AccountIndex index = queue.extract(queue.begin()).value().second;
     state.accounts[index].liquidation_priority = no_level;
-    liquidate_account(state, index, /*is_resumed=*/false);
+    liquidate_account(state, index, TurnKind::first);
   }
-  return is_discovery_complete && !has_backlog_below(state, 0);
 }
 
 }  // namespace tuvalo::exchange

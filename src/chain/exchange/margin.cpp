@@ -32,12 +32,11 @@ Wide compute_missing_margin(const Market& market, const Position& position) {
 }
 
 // What moves from cross cash to an isolated position after a fill: the margin of the added lots, or everything back if
-// it is flat. Versions 1 and 2 also replace what the position had lost before.
-Wide compute_isolated_transfer(const State& state, const Market& market, const Position& before,
-                               const Position& after) {
+// it is flat.
+Wide compute_isolated_transfer(const Market& market, const Position& before, const Position& after) {
   if (after.size == 0) return -std::max<Wide>(after.isolated_margin, 0);
   if (!has_grown(before, after)) return 0;
-  const bool keeps_loss = has_same_side(before, after) && !state.is_before_version_3();
+  const bool keeps_loss = has_same_side(before, after);
   return std::max<Wide>(
       compute_missing_margin(market, after) - (keeps_loss ? compute_missing_margin(market, before) : 0), 0);
 }
@@ -51,29 +50,10 @@ bool breaks_isolation(const Market& market, const Position& before, const FillOu
   return before.isolated_margin + outcome.realized_pnl < closing_fee + compute_unsettled_funding(market, before);
 }
 
-// Whether a bankrupt cross group realizes a loss without repaying as much of its deficit as that loss explains.
-bool shifts_deficit(const Market& market, const Ledger& before, const FillOutcome& outcome) {
-  if (before.cross.equity >= 0 || before.position.size == 0) return false;
-  const RecentLoss loss = compute_recent_loss(market, before.position);
-  const int64_t lots = before.position.get_lots();
-  return !is_product_at_least(outcome.ledger.cross.equity - before.cross.equity, lots,
-                              std::min(-before.cross.equity, loss.compute_total() + loss.older),
-                              std::min(outcome.terms.size, lots));
-}
-
 bool is_risk_acceptable(const Margins& before, const Margins& after) {
   if (after.equity >= after.initial) return true;
   return after.maintenance <= before.maintenance &&
          is_product_at_least(after.equity, before.maintenance, before.equity, after.maintenance);
-}
-
-bool is_margin_change_allowed(const Margins& before, const Margins& after) {
-  // A reserve does not prevent a close that loses less than the maintenance margin that it releases.
-  const bool is_safe_close = before.maintenance - after.maintenance > std::max<Wide>(before.equity - after.equity, 0);
-  const bool is_covered_close =
-      after.maintenance < before.maintenance && after.equity - after.reserve >= after.maintenance;
-  return is_risk_acceptable(before, after) &&
-         (is_safe_close || is_covered_close || is_risk_acceptable(before.deduct_reserve(), after.deduct_reserve()));
 }
 
 }  // namespace
@@ -82,7 +62,7 @@ Margins compute_position_margins(const Market& market, const Position& position)
   return {
       position.isolated_margin + compute_unrealized_pnl(market, position) - compute_unsettled_funding(market, position),
       market.compute_initial_margin(position.get_lots(), position.leverage),
-      market.compute_maintenance_margin(position.get_lots()), compute_reserve(market, position)};
+      market.compute_maintenance_margin(position.get_lots()), compute_held_equity(market, position)};
 }
 
 Margins compute_cross_share(const Market& market, const Position& position) {
@@ -92,8 +72,7 @@ Margins compute_cross_share(const Market& market, const Position& position) {
     return {0, initial - market.compute_initial_margin(position.get_lots(), position.leverage), 0};
   }
   return {compute_unrealized_pnl(market, position) - compute_unsettled_funding(market, position), initial,
-          market.compute_maintenance_margin(position.get_lots()), compute_reserve(market, position),
-          market.holds_notional ? multiply(position.get_lots(), market.lot_value) : 0};
+          market.compute_maintenance_margin(position.get_lots()), compute_held_equity(market, position)};
 }
 
 Margins compute_cross_margins(const State& state, const Account& account) {
@@ -104,58 +83,14 @@ Margins compute_cross_margins(const State& state, const Account& account) {
   return margins;
 }
 
-RecentLoss compute_recent_loss(const Market& market, const Position& position) {
-  const Wide loss =
-      market.get_notional(market.compute_adverse_ticks(position.get_side(), market.recent_marks), position.get_lots());
-  if (market.is_paused()) return {.paused = loss};
-  const Wide entry_loss = std::max<Wide>(-compute_net_profit(market, position), 0);
-  const Wide beyond_entry = std::min(entry_loss, loss);
-  return {.beyond_entry = beyond_entry,
-          .before_entry = loss - beyond_entry,
-          .older = entry_loss - beyond_entry,
-          .corrected = market.correction_period_count > 0 ? loss - beyond_entry : 0};
-}
-
-int64_t compute_recoverable_loss(const State& state, const Position& position) {
-  const Market& market = state.markets[position.market];
-  if (position.size == 0 || position.is_isolated() || !market.is_fresh(state.time_ms)) return 0;
-  return market.compute_adverse_ticks(position.get_side(), market.recent_marks) * market.parameters.tick_lot_value;
-}
-
-RecentLoss compute_group_loss(const State& state, const Account& account, const Position& member) {
-  if (member.is_isolated()) return compute_recent_loss(state.markets[member.market], member);
-  RecentLoss loss;
-  for (const Position& position : account.positions) {
-    if (!position.is_isolated()) loss = loss + compute_recent_loss(state.markets[position.market], position);
-  }
-  return loss;
-}
-
-int64_t compute_bankruptcy_price(const Market& market, const Position& position, const Margins& group,
-                                 const std::optional<RecentLoss>& group_loss) {
-  // A deficit belongs to the markets whose marks caused it.
-  const RecentLoss loss = compute_recent_loss(market, position);
-  Wide rest = group.equity;
-  Wide equity = 0;
-  const auto assign_deficit = [&](Wide RecentLoss::* part, Wide limit) {
-    const Wide deficit = std::clamp<Wide>(-rest, 0, limit);
-    if (deficit > 0) equity += scale_down(-deficit, loss.*part, *group_loss.*part);
-    rest += deficit;
-  };
-  if (group_loss) {
-    // What profit at a kept mark may have saved from liquidation.
-    const Wide hidden_loss = std::min(group_loss->older, group_loss->corrected);
-    assign_deficit(&RecentLoss::beyond_entry, group_loss->beyond_entry);
-    assign_deficit(&RecentLoss::older, hidden_loss);
-    assign_deficit(&RecentLoss::before_entry, group_loss->before_entry);
-    assign_deficit(&RecentLoss::paused, group_loss->paused);
-    assign_deficit(&RecentLoss::older, group_loss->older - hidden_loss);
-    // A deficit that no loss explains is written off.
-    rest = std::max<Wide>(rest, 0);
-  }
-  equity += scale_down(rest, market.compute_maintenance_margin(position.get_lots()), group.maintenance);
+int64_t compute_bankruptcy_price(const Market& market, const Position& position, const Margins& group) {
+  // The deficit of an inherited bankruptcy falls on each position up to its loss since entry.
+  const Wide equity =
+      group.equity < 0
+          ? std::clamp<Wide>(compute_net_profit(market, position), group.equity, 0)
+          : scale_down(group.equity, market.compute_maintenance_margin(position.get_lots()), group.maintenance);
   const Wide ticks = divide_down(equity, multiply(position.get_lots(), market.parameters.tick_lot_value));
-  // The cap keeps a fill's amounts within 64 bits. What it leaves unpaid is written off.
+  // The cap keeps a fill's amounts within 64 bits.
   const int64_t highest = clamp_to(
       divide_down(max_money, multiply(position.get_lots(), market.parameters.tick_lot_value)), 1, market.max_price);
   return clamp_to(market.get_mark() - get_sign(position.get_side()) * ticks, 1, highest);
@@ -163,10 +98,17 @@ int64_t compute_bankruptcy_price(const Market& market, const Position& position,
 
 Wide compute_free_equity(const Margins& margins, Wide notional) {
   const Wide required = std::max(margins.initial, divide_up(notional, withdrawal_notional_divisor));
-  return std::max<Wide>(margins.equity - margins.reserve - required, 0);
+  return std::max<Wide>(margins.equity - margins.held - required, 0);
 }
 
-FillOutcome compute_fill(const State& state, const Market& market, const Ledger& before, const FillTerms& terms) {
+TradingRefusal get_held_equity_refusal(const State& state, const Account& account) {
+  const bool lacks_mark = std::ranges::any_of(account.positions, [&](const Position& position) {
+    return position.size != 0 && !position.is_isolated() && state.markets[position.market].holds_notional;
+  });
+  return lacks_mark ? TradingRefusal::stale_oracle : TradingRefusal::insufficient_margin;
+}
+
+FillOutcome compute_fill(const Market& market, const Ledger& before, const FillTerms& terms) {
   FillOutcome outcome{terms, before, compute_exact_funding(market, before.position)};
   Ledger& after = outcome.ledger;
   outcome.realized_pnl = trade_position(market, after.position, terms);
@@ -175,17 +117,16 @@ FillOutcome compute_fill(const State& state, const Market& market, const Ledger&
   const Wide amount = Wide{outcome.realized_pnl} - terms.fee - divide_up(outcome.exact_funding, ppb_scale);
   if (after.position.is_isolated()) {
     after.position.isolated_margin += amount;
-    const Wide transfer = compute_isolated_transfer(state, market, before.position, after.position);
+    const Wide transfer = compute_isolated_transfer(market, before.position, after.position);
     after.position.isolated_margin += transfer;
     after.cash -= transfer;
-    outcome.breaks_isolation = !state.is_before_version_3() && breaks_isolation(market, before.position, outcome);
+    outcome.breaks_isolation = breaks_isolation(market, before.position, outcome);
   } else {
     after.cash += amount;
   }
   after.cross =
       before.cross - compute_cross_share(market, before.position) + compute_cross_share(market, after.position);
   after.cross.equity += after.cash - before.cash;
-  outcome.shifts_deficit = !state.is_before_version_3() && shifts_deficit(market, before, outcome);
   return outcome;
 }
 
@@ -199,13 +140,13 @@ bool is_fill_allowed(const Market& market, const Ledger& before, const FillOutco
     }
     if (position.is_isolated()) {
       const Margins own = compute_position_margins(market, position);
-      return !outcome.breaks_isolation && own.equity >= own.reserve && after.cross.has_initial_margin();
+      return !outcome.breaks_isolation && own.equity >= own.held && after.cross.has_initial_margin();
     }
     if (after.cross.held > 0) return after.cross.has_initial_margin();
   }
-  if (!position.is_isolated()) return !outcome.shifts_deficit && is_margin_change_allowed(before.cross, after.cross);
-  return is_margin_change_allowed(compute_position_margins(market, before.position),
-                                  compute_position_margins(market, position));
+  if (!position.is_isolated()) return is_risk_acceptable(before.cross, after.cross);
+  return is_risk_acceptable(compute_position_margins(market, before.position),
+                            compute_position_margins(market, position));
 }
 
 }  // namespace tuvalo::exchange

@@ -24,19 +24,20 @@ inline Wide compute_net_profit(const Market& market, const Position& position) {
   return compute_unrealized_pnl(market, position) - compute_unsettled_funding(market, position);
 }
 
-// What the open `position` has gained since the worst of its market's `daily_marks`.
-inline Wide compute_daily_gain(const Market& market, const Position& position) {
-  return market.get_notional(market.compute_adverse_ticks(get_opposite(position.get_side()), market.daily_marks),
-                             position.get_lots());
-}
-
-inline Wide compute_reserve(const Market& market, const Position& position) {
-  if (position.size == 0) return 0;
-  Wide reserve = market.shortfalls[position.get_side()].compute_reserve(position.get_lots());
-  if (market.announced_price != 0)
-    reserve = std::max(reserve, market.get_notional(market.get_mark() - market.announced_price, position.size));
-  if (!market.reserves_profit) return reserve;
-  return std::max({reserve, compute_unrealized_pnl(market, position), compute_daily_gain(market, position)});
+// What `position` may lose to a price that is not its mark yet: the report, an announced settlement price, or the
+// unknown price of a market whose mark is not trusted.
+inline Wide compute_held_equity(const Market& market, const Position& position) {
+  const auto compute_loss = [&](int64_t price) {
+    return market.get_notional(market.get_mark() - price, position.size);
+  };
+  Wide loss = std::max<Wide>(compute_loss(market.get_report()), 0);
+  if (market.announced_price != 0) loss = std::max(loss, compute_loss(market.announced_price));
+  if (!market.holds_notional) return loss;
+  // A mark that is too low also understates the notional of a short.
+  for (const MarkRange& range : market.daily_marks) {
+    if (position.size < 0) loss = std::max(loss, compute_loss(range.high));
+  }
+  return loss + multiply(position.get_lots(), market.lot_value);
 }
 
 inline Wide compute_fee(Wide notional, uint32_t fee_ppm) { return divide_up(notional * fee_ppm, ppm_scale); }
@@ -61,41 +62,12 @@ inline Margins get_group_margins(const State& state, Account& account, const Pos
                                 : get_cross_margins(state, account);
 }
 
-// What positions have lost since the best of their markets' recent marks.
-struct RecentLoss {
-  Wide beyond_entry = 0;  // The part that is also a loss since entry.
-  Wide before_entry = 0;  // The rest: profit that was given back, or a move from before the position opened.
-  Wide paused = 0;        // All of it, for a paused market.
-  Wide older = 0;         // The loss since entry that is not recent. Zero for a paused market.
-  Wide corrected = 0;     // `before_entry`, if the market has just replaced a kept mark.
-
-  Wide compute_total() const { return beyond_entry + before_entry + paused; }
-  RecentLoss operator+(const RecentLoss& other) const {
-    return {beyond_entry + other.beyond_entry, before_entry + other.before_entry, paused + other.paused,
-            older + other.older, corrected + other.corrected};
-  }
-  RecentLoss operator-(const RecentLoss& other) const {
-    return {beyond_entry - other.beyond_entry, before_entry - other.before_entry, paused - other.paused,
-            older - other.older, corrected - other.corrected};
-  }
-};
-RecentLoss compute_recent_loss(const Market& market, const Position& position);
-// Per lot, the recent loss that deleveraging `position` can recover for its cross group. Zero without a fresh mark.
-int64_t compute_recoverable_loss(const State& state, const Position& position);
-
 // The price at which closing `position` uses up its share of the group's equity, rounded in the account's favor.
-// `group_loss` is the sum of the recent losses of the group's positions. With it, no share of a deficit exceeds the
-// position's own loss. Without it, as before version 3, a deficit is split by maintenance margin.
-int64_t compute_bankruptcy_price(const Market& market, const Position& position, const Margins& group,
-                                 const std::optional<RecentLoss>& group_loss);
-// That sum for the group of `member`.
-RecentLoss compute_group_loss(const State& state, const Account& account, const Position& member);
+int64_t compute_bankruptcy_price(const Market& market, const Position& position, const Margins& group);
 
 // The maintenance margin of `position` that the final settlement of its market will release.
-inline Wide compute_settled_maintenance(const State& state, const Position& position) {
-  const Market& market = state.markets[position.market];
-  return market.is_settled() && !state.is_before_version_3() ? market.compute_maintenance_margin(position.get_lots())
-                                                             : 0;
+inline Wide compute_settled_maintenance(const Market& market, const Position& position) {
+  return market.has_final_mark() ? market.compute_maintenance_margin(position.get_lots()) : 0;
 }
 
 // The margins that decide a group's liquidation. A solvent group's settled positions can lose no more.
@@ -118,6 +90,9 @@ inline void add_open_size(const Market& market, Position& position, Side side, i
 
 // What may leave a group with `margins` and positions worth `notional`.
 Wide compute_free_equity(const Margins& margins, Wide notional);
+
+// The refusal of an action that `account` could afford without its held equity.
+TradingRefusal get_held_equity_refusal(const State& state, const Account& account);
 
 // A copy of everything that a fill in one market can change in one account.
 struct Ledger {
@@ -144,11 +119,9 @@ struct FillOutcome {
   Wide exact_funding = 0;  // Settled by the fill.
   int64_t realized_pnl = 0;
   bool breaks_isolation = false;  // The fill would charge an isolated position's loss to the cross balance.
-  bool shifts_deficit =
-      false;  // The fill would leave this position's part of a deficit to the group's other positions.
 };
 
-FillOutcome compute_fill(const State& state, const Market& market, const Ledger& before, const FillTerms& terms);
+FillOutcome compute_fill(const Market& market, const Ledger& before, const FillTerms& terms);
 
 // Whether the account stays above initial margin, or at least lowers its risk.
 bool is_fill_allowed(const Market& market, const Ledger& before, const FillOutcome& outcome);

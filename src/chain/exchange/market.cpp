@@ -71,10 +71,9 @@ Result<> validate_market_parameters(const protocol::MarketParameters& parameters
 }
 
 void Market::derive_values() {
-  lot_value = get_mark() * parameters.tick_lot_value;
   max_price = max_lot_value / parameters.tick_lot_value;
-  const Wide band = divide_down(multiply(get_mark(), parameters.price_band_bps), bps_scale);
-  for (const Side side : both_sides) band_limit[side] = clamp_to(get_mark() + get_sign(side) * band, 1, max_price);
+  const Wide band = divide_down(multiply(get_report(), parameters.price_band_bps), bps_scale);
+  for (const Side side : both_sides) band_limit[side] = clamp_to(get_report() + get_sign(side) * band, 1, max_price);
 
   tiers.clear();
   Tier previous;
@@ -84,7 +83,12 @@ void Market::derive_values() {
                 previous.deduction + multiply(floor, tier.maintenance_margin_bps - previous.maintenance_bps)};
     tiers.push_back(previous);
   }
+  set_mark(mark);
+}
 
+void Market::set_mark(int64_t price) {
+  mark = price;
+  lot_value = mark * parameters.tick_lot_value;
   const int64_t first_tier_end = tiers.size() > 1 ? tiers[1].notional_floor : INT64_MAX;
   max_small_lots = std::min(first_tier_end - 1, INT64_MAX / bps_scale) / std::max<int64_t>(lot_value, 1);
   initial_bps_per_lot = lot_value * tiers.front().initial_bps;

@@ -3,7 +3,7 @@
 
 #include <absl/container/btree_set.h>
 
-#include <map>
+#include <memory>
 
 #include "exchange/account_set.hpp"
 #include "exchange/arithmetic.hpp"
@@ -45,9 +45,7 @@ struct DeleverageRanking {
   std::vector<ScoredAccount> heap;
   uint64_t time_ms = 0;
   AccountIndex next_holder = no_index;  // Where scoring continues. `no_index` once the ranking is complete.
-  AccountIndex requester = 0;           // The account whose position made `rebuild_count` rankings necessary.
-  uint8_t rebuild_count = 0;
-  TUVALO_FIELDS(heap, time_ms, next_holder, requester, rebuild_count)
+  TUVALO_FIELDS(heap, time_ms, next_holder)
 };
 
 // The extremes of the marks that were replaced within one period. Empty by default.
@@ -59,30 +57,23 @@ struct MarkRange {
   void add_mark(int64_t mark) { *this = {std::min(low, mark), std::max(high, mark)}; }
 };
 
-// What auto-deleveraging may take from the positions on one side, to close the bankrupt positions on the other.
-struct Shortfall {
-  Wide total = 0;
-  int64_t max_per_lot = 0;
-  bool operator==(const Shortfall&) const = default;
-
-  void add_position(int64_t lots, int64_t per_lot) {
-    total += multiply(per_lot, lots);
-    max_per_lot = std::max(max_per_lot, per_lot);
-  }
-  Wide compute_reserve(int64_t lots) const { return std::min(multiply(lots, max_per_lot), total); }
-};
+// Per lot, in micro-USD, how far `funding` lowers the review levels of both sides. It is doubled because a mark that
+// rises to offset the payment also raises maintenance margin, by up to half as much.
+inline int64_t compute_funding_drift(Wide funding) {
+  return 2 * static_cast<int64_t>(divide_up(funding < 0 ? -funding : funding, ppb_scale));
+}
 
 struct Market {
   // Derived from the encoded fields by derive_values(). They come first because every order reads them.
   int64_t lot_value = 0;  // Of one lot at the mark.
   int64_t max_price = 0;
-  BySide<int64_t> band_limit;  // The highest buy and the lowest sell.
+  BySide<int64_t> band_limit;  // The highest buy and the lowest sell, around the report.
   // Up to this many lots are in the first tier, and their notional x bps fits in 64 bits.
   int64_t max_small_lots = 0;
   uint64_t initial_bps_per_lot = 0;  // `lot_value` x the first tier's `initial_bps`.
   std::vector<Tier> tiers;
 
-  protocol::MarketStatus status;
+  protocol::MarketStatus status;  // Its `oracle_price` is the last report, which `mark` follows.
   protocol::MarketParameters parameters;
   Wide funding_index = 0;     // Cumulative funding per lot held long, in 10^-9 micro-USD.
   int64_t funding_drift = 0;  // See get_review_level().
@@ -92,28 +83,33 @@ struct Market {
   TUVALO_FIELDS(status.oracle_price, status.oracle_time_ms, status.funding_rate_ppb, status.funding_time_ms, parameters,
                 funding_index, funding_drift, premium_sum_ppb, premium_sample_count, insurance_drawn)
 
-  // The encoding of these and of `status.state` depends on the version.
+  // snapshot.cpp encodes these and `status.state`.
   BySide<DeleverageRanking> rankings;
   std::array<MarkRange, 2> recent_marks;  // Of the current period, then the previous.
   std::array<MarkRange, 2> daily_marks;   // Of the last two days with a report outside a pause, the later first.
-  uint8_t correction_period_count = 0;    // For which `recent_marks` still hold a mark that a pause kept.
   bool has_kept_mark = false;             // From the end of a pause until the next report.
   int64_t announced_price = 0;            // Of a settlement that waits, or zero.
-  // What each holder's cross group realized as losses in other markets during the last pause.
-  std::map<AccountIndex, Wide> losses_in_pause;
+  int64_t mark = 0;
+  Wide due_funding = 0;    // What finished hours add to `funding_index` in the next move.
+  int64_t move_ticks = 0;  // The signed distance of `mark` in the current move.
+  Wide move_funding = 0;   // The part of `due_funding` that the first step of the current move applies.
 
   // Derived from the accounts. `Side::buy` holds the longs.
   MarketId id = 0;
   Wide open_interest = 0;
   BySide<AccountSet> holders;
   BySide<RankedAccountSet<std::greater<>>> review_index;
-  BySide<Shortfall> shortfalls;  // See shortfall.hpp.
-  bool reserves_profit = false;  // Follows is_mark_distrusted().
-  bool holds_notional = false;   // Follows !is_fresh() from version 3.
+  bool holds_notional = false;  // Follows !is_mark_trusted().
+  // While the mark lags, a copy without accounts whose mark is the report. Reads use it, so that they do not show where
+  // a move waits.
+  std::shared_ptr<const Market> at_report;
 
   void derive_values();
+  // Requires that no parameter has changed since derive_values().
+  void set_mark(int64_t price);
 
-  int64_t get_mark() const { return status.oracle_price.value; }
+  int64_t get_mark() const { return mark; }
+  int64_t get_report() const { return status.oracle_price.value; }
   bool is_mark_stale(uint64_t time_ms) const {
     return get_mark() == 0 || (time_ms - status.oracle_time_ms > parameters.oracle_max_age_ms && !is_settled());
   }
@@ -121,13 +117,20 @@ struct Market {
   bool is_fresh(uint64_t time_ms) const { return !is_mark_stale(time_ms) && !is_paused(); }
   bool is_paused() const { return status.state == protocol::MarketState::paused; }
   // The mark that a pause kept may be the wrong price that caused it.
-  bool is_mark_distrusted() const { return is_paused() || has_kept_mark; }
+  bool is_mark_trusted(uint64_t time_ms) const { return is_fresh(time_ms) && !has_kept_mark; }
   bool is_settled() const { return status.state == protocol::MarketState::settled; }
   // Whether trigger orders fire and funding accrues.
   bool is_active(uint64_t time_ms) const { return is_fresh(time_ms) && !is_settled(); }
-  bool has_shortfall() const { return shortfalls[Side::buy].total + shortfalls[Side::sell].total > 0; }
-  // Whether orders must wait for the liquidation of a bankrupt position before they match.
-  bool is_matching_suspended(uint64_t time_ms) const { return has_shortfall() && is_active(time_ms); }
+  bool is_moving() const { return move_ticks != 0 || move_funding != 0; }
+  // Whether a position here can neither gain nor lose any more.
+  bool has_final_mark() const { return is_settled() && mark == get_report() && move_ticks == 0 && due_funding == 0; }
+  bool is_lagging(uint64_t time_ms) const { return mark != get_report() && is_fresh(time_ms); }
+  // In ticks: half of the lowest maintenance rate.
+  int64_t compute_lag_tolerance() const { return get_report() * tiers.front().maintenance_bps / (2 * bps_scale); }
+  // Whether orders must wait for the mark to approach the report before they match.
+  bool is_matching_suspended(uint64_t time_ms) const {
+    return is_lagging(time_ms) && std::abs(get_report() - mark) > compute_lag_tolerance();
+  }
   // The most ticks by which a mark of `ranges` was better than the current one for a position on `side`.
   int64_t compute_adverse_ticks(Side side, const std::array<MarkRange, 2>& ranges) const {
     int64_t ticks = 0;

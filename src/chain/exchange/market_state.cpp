@@ -48,42 +48,40 @@ void close_next_pair(State& state, Market& market) {
     ledgers[side] = copy_ledger(state, account, *account.positions.find(market.id));
   }
   const int64_t size = std::min(ledgers[Side::buy].position.get_lots(), ledgers[Side::sell].position.get_lots());
-  const FillOutcome sale = compute_fill(state, market, ledgers[Side::buy], {Side::sell, market.get_mark(), size});
-  const FillOutcome purchase = compute_fill(state, market, ledgers[Side::sell], {Side::buy, market.get_mark(), size});
+  const FillOutcome sale = compute_fill(market, ledgers[Side::buy], {Side::sell, market.get_mark(), size});
+  const FillOutcome purchase = compute_fill(market, ledgers[Side::sell], {Side::buy, market.get_mark(), size});
   settle_trade(state, market, {holders[Side::buy], std::nullopt, protocol::FillType::settlement, 0, sale},
                {holders[Side::sell], std::nullopt, protocol::FillType::settlement, 0, purchase});
 }
 
 }  // namespace
 
-TradingResult set_mark(State& state, Market& market, Price price) {
+TradingResult report_price(State& state, Market& market, Price price) {
   TUVALO_TRY(check_mark(market, price));
   if (state.time_ms / mark_day_ms != market.status.oracle_time_ms / mark_day_ms && !market.is_paused())
     market.daily_marks = {MarkRange(), market.daily_marks.front()};
   market.status.oracle_time_ms = state.time_ms;
-  if (!market.is_paused() && std::exchange(market.holds_notional, false)) ++state.valuation_epoch;
-  if (std::exchange(market.has_kept_mark, false)) {
-    market.correction_period_count = market.recent_marks.size();
+  market.has_kept_mark = false;
+  if (price != market.status.oracle_price) {
+    if (market.get_report() == 0) {
+      market.mark = price.value;
+    } else {
+      market.recent_marks.front().add_mark(market.get_report());
+      market.daily_marks.front().add_mark(market.get_report());
+    }
+    market.status.oracle_price = price;
+    market.derive_values();
     state.invalidate_valuations();
   }
-  if (price == market.status.oracle_price) return {};
-  if (market.get_mark() > 0 && !state.is_version_1()) {
-    market.recent_marks.front().add_mark(market.get_mark());
-    if (!state.is_before_version_3()) market.daily_marks.front().add_mark(market.get_mark());
-  }
-  market.status.oracle_price = price;
-  market.derive_values();
-  state.invalidate_valuations();
+  update_mark_trust(state, market);
   return {};
 }
 
-Result<> check_state_change(const State& state, const Market& market, MarketState market_state,
-                            Price settlement_price) {
+Result<> check_state_change(const Market& market, MarketState market_state, Price settlement_price) {
   const std::string& name = market.parameters.name;
-  if (state.is_version_1()) return make_error("the state of market {} cannot change in protocol version 1", name);
   if (market.is_settled()) return make_error("market {} is already settled", name);
   if (settlement_price.value == 0) return {};
-  if (market_state != MarketState::settled && (market_state != MarketState::delisted || state.is_before_version_3())) {
+  if (market_state != MarketState::settled && market_state != MarketState::delisted) {
     return make_error("settlement_price is {}, expected 0 for the state {}", settlement_price.value,
                       get_name(market_state));
   }
@@ -94,20 +92,18 @@ Result<> check_state_change(const State& state, const Market& market, MarketStat
 }
 
 void change_state(State& state, Market& market, MarketState market_state, Price settlement_price) {
-  if (market_state == MarketState::paused && !market.is_mark_distrusted()) market.losses_in_pause.clear();
   if (market_state == MarketState::settled || market_state == market.status.state ||
       (market_state == MarketState::trading && !market.is_paused()))
     market.announced_price = 0;
   if (settlement_price.value != 0 && market_state != MarketState::settled) {
     market.announced_price = settlement_price.value;
   } else if (settlement_price.value != 0) {
-    market.has_kept_mark = market.is_mark_distrusted() && !state.is_before_version_3();
-    const TradingResult result = set_mark(state, market, settlement_price);
+    const TradingResult result = report_price(state, market, settlement_price);
     TUVALO_ASSERT(result);
   }
-  market.has_kept_mark =
-      market.is_mark_distrusted() && market_state != MarketState::settled && !state.is_before_version_3();
+  market.has_kept_mark = (market.is_paused() || market.has_kept_mark) && market_state != MarketState::settled;
   market.status.state = market_state;
+  update_mark_trust(state, market);
   state.invalidate_valuations();
   if (!market.is_settled()) return;
   // Otherwise the unfinished hour would charge only the positions that happen to close last.
@@ -118,10 +114,10 @@ void change_state(State& state, Market& market, MarketState market_state, Price 
 void close_settled_markets(State& state) {
   // Accounts that wait for liquidity elsewhere can use the whole budget in every block.
   BlockBudget& budget = state.budget;
-  budget.match_steps = std::max(budget.match_steps, liquidation_match_steps_per_block / 4);
+  budget.liquidation_steps = std::max(budget.liquidation_steps, liquidation_match_steps_per_block / 4);
   budget.liquidation_work = std::max(budget.liquidation_work, liquidation_work_per_block / 4);
   for (Market& market : state.markets) {
-    for (; market.is_settled() && budget.can_liquidate(); --budget.match_steps) {
+    for (; market.has_final_mark() && budget.can_liquidate(); --budget.liquidation_steps) {
       if (cancel_next_order(state, market)) continue;
       if (market.open_interest == 0) break;
       close_next_pair(state, market);

@@ -1,4 +1,4 @@
-// A market's mark and state: which orders it takes, and its final settlement.
+// A market's reported price and state: which orders it takes, and its final settlement.
 #pragma once
 
 #include "exchange/state.hpp"
@@ -14,19 +14,25 @@ using protocol::MarketState;
   const bool is_delisted = market.status.state == MarketState::delisted;
   if (!is_delisted && !market.is_mark_stale(state.time_ms)) return {};
   if (market.has_kept_mark && market.is_mark_stale(state.time_ms)) return refuse(TradingRefusal::stale_oracle);
-  if (is_closing && !state.is_version_1()) return {};
+  if (is_closing) return {};
   return refuse(is_delisted ? TradingRefusal::market_delisted : TradingRefusal::stale_oracle);
 }
 
-[[nodiscard]] TradingResult set_mark(State& state, Market& market, Price price);
+// Records the price that move_marks() takes the mark to. A market's first price is its mark at once.
+[[nodiscard]] TradingResult report_price(State& state, Market& market, Price price);
 
-[[nodiscard]] Result<> check_state_change(const State& state, const Market& market, MarketState market_state,
-                                          Price settlement_price);
+// Call it when the time, a report or a state may have changed whether the mark of `market` is trusted.
+inline void update_mark_trust(State& state, Market& market) {
+  const bool holds_notional = !market.is_mark_trusted(state.time_ms);
+  if (std::exchange(market.holds_notional, holds_notional) != holds_notional) state.invalidate_valuations();
+}
+
+[[nodiscard]] Result<> check_state_change(const Market& market, MarketState market_state, Price settlement_price);
 // Requires that check_state_change() succeeds.
 void change_state(State& state, Market& market, MarketState market_state, Price settlement_price);
 
 // Cancels the orders of settled markets and then closes their positions, within what the liquidations left of the
-// block's budget. Call it only while no bankrupt account waits, so that deleveraging has assigned every deficit.
+// block's budget. A market waits until its mark has reached the settlement price.
 void close_settled_markets(State& state);
 
 }  // namespace tuvalo::exchange

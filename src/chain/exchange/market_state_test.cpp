@@ -36,27 +36,24 @@ TEST_F(EndedFeed, PositionCanCloseButNotGrow) {
 }
 
 // The maker is short 2 and bids for 5. Another short's bid rests behind that.
-TEST(StaleMark, RestingOrdersOnlyCloseFromVersion3) {
-  for (const ProtocolVersion version : {ProtocolVersion{2}, ProtocolVersion{3}}) {
-    TestVenue venue(version);
-    venue.add_market(make_test_market(), 10);
-    const AccountIndex closer = venue.add_account(to_usd(5'000));
-    const AccountIndex maker = venue.add_account(to_usd(5'000));
-    const AccountIndex other_short = venue.add_account(to_usd(5'000));
-    venue.trade(closer, maker, 2, 10);
-    venue.trade(closer, other_short, 3, 10);
-    const ClientOrderId bid = venue.place(maker, 5, 10);
-    venue.place(other_short, 3, 10);
-    venue.advance_block(60'000);
-    venue.place(closer, -5, 10);
-    venue.advance_block();
-    EXPECT_EQ(venue.get_position(closer), 0);
-    EXPECT_EQ(venue.get_position(maker), version == 2 ? 3 : 0);
-    EXPECT_EQ(venue.get_position(other_short), version == 2 ? -3 : 0);
-    if (version == 2) continue;
-    EXPECT_THAT(select_events<OrderCancelledEvent>(venue.block_events, maker),
-                testing::ElementsAre(OrderCancelledEvent{bid, 0, CancelReason::stale_oracle, Size(3)}));
-  }
+TEST(StaleMark, RestingOrdersOnlyClose) {
+  TestVenue venue;
+  venue.add_market(make_test_market(), 10);
+  const AccountIndex closer = venue.add_account(to_usd(5'000));
+  const AccountIndex maker = venue.add_account(to_usd(5'000));
+  const AccountIndex other_short = venue.add_account(to_usd(5'000));
+  venue.trade(closer, maker, 2, 10);
+  venue.trade(closer, other_short, 3, 10);
+  const ClientOrderId bid = venue.place(maker, 5, 10);
+  venue.place(other_short, 3, 10);
+  venue.advance_block(60'000);
+  venue.place(closer, -5, 10);
+  venue.advance_block();
+  EXPECT_EQ(venue.get_position(closer), 0);
+  EXPECT_EQ(venue.get_position(maker), 0);
+  EXPECT_EQ(venue.get_position(other_short), 0);
+  EXPECT_THAT(select_events<OrderCancelledEvent>(venue.block_events, maker),
+              testing::ElementsAre(OrderCancelledEvent{bid, 0, CancelReason::stale_oracle, Size(3)}));
 }
 
 TEST_F(EndedFeed, WithdrawalLeavesTheNotionalAndItsMargin) {

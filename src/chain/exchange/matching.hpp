@@ -14,8 +14,8 @@ struct Taker {
   int64_t limit_price = 0;
   int64_t remaining_size = 0;
   bool reduce_only = false;
-  // Present for a liquidation, which skips the taker's margin check and settles with the insurance fund.
-  std::optional<int64_t> bankruptcy_price;
+  // A liquidation is limited at its bankruptcy price, needs no margin check, and pays its fee to the insurance fund.
+  bool is_liquidation = false;
   int64_t steps_left = 0;
   bool is_out_of_steps = false;
 };

@@ -100,8 +100,7 @@ void OrderBooks::detach_where(const std::function<bool(const Order&)>& predicate
 void OrderBooks::reduce(OrderIndex index, int64_t size, int64_t filled_size) {
   Order& order = orders_[index];
   order.size -= size;
-  // A fill of negative size, which only versions 1 and 2 have, saturates `filled_size`.
-  order.filled_size = filled_size < 0 ? INT64_MAX : std::min(order.filled_size, INT64_MAX - filled_size) + filled_size;
+  order.filled_size = std::min(order.filled_size, INT64_MAX - filled_size) + filled_size;
 }
 
 }  // namespace tuvalo::exchange

@@ -91,9 +91,9 @@ TradingResult check_margin(const State& state, const Entry& entry, int64_t repla
   const Wide required = cross.initial +
                         market.compute_initial_margin_change(old_exposure, exposure, position.leverage) + loss +
                         compute_fee(notional, market.parameters.taker_fee_ppm);
-  if (cross.equity - cross.reserve - cross.held >= required) return {};
-  return refuse(cross.equity - cross.reserve >= required ? TradingRefusal::stale_oracle
-                                                         : TradingRefusal::insufficient_margin);
+  if (cross.equity - cross.held >= required) return {};
+  return refuse(cross.equity >= required ? get_held_equity_refusal(state, account)
+                                         : TradingRefusal::insufficient_margin);
 }
 
 TradingResult check_entry(State& state, const Entry& entry, int64_t replaced_size) {
@@ -155,7 +155,7 @@ void execute_entry(State& state, Entry& entry, int64_t filled_size) {
 
 // If so, the sender cannot have seen a mark at which the order would wait, and its trigger price is a mistake.
 bool was_due_at_every_recent_mark(const Market& market, const PlaceOrder& order) {
-  return is_trigger_due(order, market.get_mark()) &&
+  return is_trigger_due(order, market.get_report()) &&
          std::ranges::all_of(market.recent_marks, [&](const MarkRange& range) {
            return is_trigger_due(order, get_trigger_direction(order) == Side::buy ? range.low : range.high);
          });
@@ -181,9 +181,6 @@ bool was_due_at_every_recent_mark(const Market& market, const PlaceOrder& order)
 
 TradingResult place_plain_order(State& state, AccountIndex account, const PlaceOrder& order) {
   Entry entry(state, account, order);
-  if (state.is_before_version_3() && can_rest(entry.time_in_force) && has_fired_switch(state, account, order.market)) {
-    return refuse(TradingRefusal::dead_man_switch_fired);
-  }
   TUVALO_TRY(check_matching(state, entry));
   TUVALO_TRY(check_new_entry(state, entry));
   state.emit(account, protocol::OrderAcceptedEvent{order});
@@ -210,7 +207,7 @@ const TriggerOrder* find_trigger_order(const State& state, const OrderKey& key) 
 [[gnu::noinline]] void block_id(State& state, const OrderKey& key) {
   Account& account = state.accounts[key.account];
   if (const auto entry = state.blocked_ids.find(key); entry != state.blocked_ids.end()) {
-    if (state.is_before_version_3() || std::exchange(entry->second, state.height) == state.height) return;
+    if (std::exchange(entry->second, state.height) == state.height) return;
   } else {
     if (account.blocked_id_count >= max_blocked_ids_per_account) return;
     state.blocked_ids.emplace(key, state.height);
@@ -219,9 +216,9 @@ const TriggerOrder* find_trigger_order(const State& state, const OrderKey& key) 
   state.blocked_id_queue.push_back({key, state.height});
 }
 
-IdStatus get_id_status(const State& state, const Account& account, ClientOrderId id, bool keeps_hashed_ids) {
+IdStatus get_id_status(const Account& account, ClientOrderId id, bool keeps_hashed_ids) {
   const IdStatus status = account.used_ids.get_status(id);
-  if (!protocol::is_hashed_id(id) || state.is_before_version_3()) return status;
+  if (!protocol::is_hashed_id(id)) return status;
   if (id == forgotten_ids_marker) return IdStatus::uncertain;
   const bool may_be_forgotten =
       status == IdStatus::unused && !keeps_hashed_ids && account.used_ids.contains(forgotten_ids_marker);
@@ -237,7 +234,7 @@ TradingResult check_price(const Market& market, Price price) {
 
 TradingResult check_order_fields(const State& state, const PlaceOrder& order) {
   const Market& market = state.markets[order.market];
-  if (order.size.value <= 0 && (!closes_whole_position(order) || state.is_version_1())) {
+  if (order.size.value <= 0 && !closes_whole_position(order)) {
     return refuse(TradingRefusal::invalid_size);
   }
   if (order.size.value > max_size) return refuse(TradingRefusal::overflow);
@@ -256,7 +253,7 @@ TradingResult check_order_fields(const State& state, const PlaceOrder& order) {
   TUVALO_TRY(check_order_fields(state, action));
   Account& owner = state.accounts[account];
   const OrderKey key{account, action.client_order_id};
-  const IdStatus status = get_id_status(state, owner, action.client_order_id, keeps_hashed_ids);
+  const IdStatus status = get_id_status(owner, action.client_order_id, keeps_hashed_ids);
   // An order can stay open after its id was forgotten.
   if (status == IdStatus::used || state.books.find_order(key) != no_index ||
       find_trigger_order(state, key) != nullptr) {
@@ -358,7 +355,7 @@ void fire_trigger(State& state, OrderKey key) {
   if (state.accounts[key.account].cancelled_trigger_count > 0) {
     if (const auto reason = state.triggers.at(key).cancel_reason) return cancel_trigger_order(state, key, *reason);
   }
-  if (!state.is_before_version_3() && has_expired_switch(state, key.account, state.triggers.at(key).order.market))
+  if (has_expired_switch(state, key.account, state.triggers.at(key).order.market))
     return cancel_trigger_order(state, key, CancelReason::dead_man_switch);
   PlaceOrder order = remove_trigger_order(state, key).order;
   if (closes_whole_position(order)) {

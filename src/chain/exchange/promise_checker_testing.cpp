@@ -1,5 +1,7 @@
 #include "exchange/promise_checker_testing.hpp"
 
+#include <numeric>
+
 #include "exchange/exchange_testing.hpp"
 
 namespace tuvalo::exchange::promises {
@@ -54,7 +56,24 @@ Result<> check_totals(const Observation& state) {
   return {};
 }
 
-Result<> check_fill(const MarketView& market, const FillEvent& fill) {
+Result<> check_solvency(const Step& step) {
+  if (step.after.fund < step.before.fund) return make_error("the fund paid");
+  if (step.after.totals.bad_debt > 0) return make_error("there is bad debt");
+  for (AccountIndex account = 0; account < step.after.accounts.size(); ++account) {
+    for (size_t market = 0; market < step.after.markets.size(); ++market) {
+      if (get_group(step.after, account, market).equity < Money(0)) return make_error("a group's equity is negative");
+    }
+  }
+  return {};
+}
+
+// The lowest and the highest mark of `market` in `step`.
+std::pair<Price, Price> get_mark_range(const Step& step, MarketId market) {
+  return std::minmax({step.before.markets[market].status.oracle_price, step.after.markets[market].status.oracle_price});
+}
+
+Result<> check_fill(const Step& step, const FillEvent& fill) {
+  const MarketView& market = step.after.markets[fill.market];
   if (fill.size <= Size(0)) return make_error("a fill has the size {}", fill.size.value);
   if (market.status.state == MarketState::paused) return make_error("a paused market traded");
   if (fill.type == FillType::maker || fill.type == FillType::taker) {
@@ -70,6 +89,9 @@ Result<> check_fill(const MarketView& market, const FillEvent& fill) {
   if (fill.fee != Money(0)) return make_error("a fill of type {} has a fee", get_name(fill.type));
   if (fill.type == FillType::settlement && fill.price != market.status.oracle_price)
     return make_error("a position closed off the settlement price");
+  const auto [low, high] = get_mark_range(step, fill.market);
+  if (fill.side == Side::buy ? fill.price > high : fill.price < low)
+    return make_error("deleveraging took more than the market's move");
   return {};
 }
 
@@ -88,39 +110,61 @@ Result<> check_isolation(const Step& step, AccountIndex account) {
       continue;
     }
     const MarketView& market = step.before.markets[fill.market];
-    const Price mark = market.status.oracle_price;
+    const auto [low, high] = get_mark_range(step, fill.market);
     const int64_t opened =
         std::clamp<int64_t>(fill.position_size.value * (fill.side == Side::buy ? 1 : -1), 0, fill.size.value);
     if (opened > 0)
-      min_cash -= fill.fee + compute_value(market, mark, opened) / position.leverage +
-                  std::abs(compute_value(market, fill.price - mark, opened)) + 1;
+      min_cash -= fill.fee + compute_value(market, high, opened) / position.leverage +
+                  compute_value(market, std::max(fill.price - low, high - fill.price), opened) + 1;
   }
   if (get_cross_cash(step.after.accounts[account]) < min_cash)
     return make_error("the cross balance paid a loss that was not its own");
   return {};
 }
 
-Result<> check_funding(const Step& step, AccountIndex account, const PositionView& position) {
-  const MarketView& market = step.after.markets[position.market];
-  const bool is_due = market.status.funding_time_ms != step.before.markets[position.market].status.funding_time_ms;
-  const __int128 expected = __int128{compute_value(market, position.mark_price, position.size.value)} *
-                            (is_due ? market.status.funding_rate_ppb : 0) / 1'000'000'000;
-  const Money actual = step.after.get_position(account, position.market).unsettled_funding - position.unsettled_funding;
-  if (actual.value < expected - 1 || actual.value > expected + 1)
-    return make_error("funding differs from the published rate");
+// Requires that `account` did not trade. `charges` are per lot, by market.
+Result<> check_idle_account(const Step& step, AccountIndex account, std::span<const __int128> charges) {
+  const AccountView& before = step.before.accounts[account];
+  Money expected_equity = before.equity;
+  for (const PositionView& position : before.positions) {
+    const PositionView after = step.after.get_position(account, position.market);
+    const __int128 expected = charges[position.market] * position.size.value / 1'000'000'000;
+    const Money actual = after.unsettled_funding - position.unsettled_funding;
+    if (actual.value < expected - 1 || actual.value > expected + 1)
+      return make_error("funding differs from the published rate");
+    const MarketView& market = step.after.markets[position.market];
+    expected_equity +=
+        Money(compute_value(market, market.status.oracle_price - position.mark_price, position.size.value)) - actual;
+  }
+  if (step.after.accounts[account].equity != expected_equity) return make_error("an account without a fill paid");
   return {};
 }
 
-// Requires that nothing but the fills of `type` changed the account's equity in `step`.
-Result<> check_forced_fills(const Step& step, AccountIndex account, const PositionView& position, FillType type) {
+// Requires that the account's only fills in `step` are its own liquidation. A tick of each position allows for
+// rounding.
+Result<> check_closing(const Step& step, AccountIndex account, MarketId market) {
+  const bool is_isolated = step.before.get_position(account, market).mode == MarginMode::isolated;
+  Money equity = get_group(step.before, account, market).equity;
+  for (const PositionView& position : step.before.accounts[account].positions) {
+    if (is_isolated ? position.market != market : position.mode == MarginMode::isolated) continue;
+    const MarketView& view = step.after.markets[position.market];
+    equity.value += compute_value(view, view.status.oracle_price - position.mark_price, position.size.value) -
+                    compute_value(view, Price(1), std::abs(position.size.value));
+  }
+  const auto is_closed = [&](const FillEvent& fill) { return fill.market == market; };
+  const bool was_healthy =
+      get_group(step.before, account, market).equity >= get_group(step.before, account, market).maintenance;
+  if (was_healthy && equity >= Money(0) &&
+      std::ranges::any_of(select_events<FillEvent>(step.events, account), is_closed))
+    return make_error("a move closed a group that is solvent at the new prices");
+  return {};
+}
+
+// Requires that nothing but its own liquidation changed the account's equity in `step`.
+Result<> check_liquidation(const Step& step, AccountIndex account, const PositionView& position) {
   const Group before = get_group(step.before, account, position.market);
   const Group after = get_group(step.after, account, position.market);
   const Size size = step.after.get_position(account, position.market).size;
-  if (type == FillType::auto_deleverage) {
-    if (before.equity >= Money(0) && after.equity < Money(0))
-      return make_error("deleveraging took more than the equity");
-    return {};
-  }
   if (!is_active(step.after.markets[position.market].status)) return {};
   if (size != position.size && before.equity >= before.maintenance)
     return make_error("a group with its maintenance margin was liquidated");
@@ -130,22 +174,17 @@ Result<> check_forced_fills(const Step& step, AccountIndex account, const Positi
   return {};
 }
 
-Result<> check_account_at_block_end(const Step& step, AccountIndex account) {
-  const AccountView& before = step.before.accounts[account];
+// For a step that is no action.
+Result<> check_account(const Step& step, AccountIndex account, std::span<const __int128> charges) {
   std::vector<FillEvent> fills = select_events<FillEvent>(step.events, account);
-  const bool has_traded = !fills.empty();
+  if (fills.empty()) TUVALO_TRY(check_idle_account(step, account, charges));
   std::erase_if(fills, [](const FillEvent& fill) { return fill.type == FillType::settlement; });
-  const auto get_funding_time_ms = [](const MarketView& market) { return market.status.funding_time_ms; };
-  const bool has_funding =
-      !std::ranges::equal(step.before.markets, step.after.markets, {}, get_funding_time_ms, get_funding_time_ms);
-  if (!has_traded && !has_funding && step.after.accounts[account].equity != before.equity)
-    return make_error("an account without a fill paid");
-  for (const PositionView& position : before.positions) {
-    if (!has_traded) TUVALO_TRY(check_funding(step, account, position));
-    for (const FillType type : {FillType::liquidation, FillType::auto_deleverage}) {
-      if (!has_funding && std::ranges::count(fills, type, &FillEvent::type) == std::ssize(fills))
-        TUVALO_TRY(check_forced_fills(step, account, position, type));
-    }
+  if (std::ranges::count(charges, 0) != std::ssize(charges) ||
+      std::ranges::count(fills, FillType::liquidation, &FillEvent::type) != std::ssize(fills))
+    return {};
+  for (const PositionView& position : step.before.accounts[account].positions) {
+    TUVALO_TRY(step.kind == StepKind::prices ? check_closing(step, account, position.market)
+                                             : check_liquidation(step, account, position));
   }
   return {};
 }
@@ -161,15 +200,17 @@ Result<> check_settlements(const Observation& state, const AccountView& view) {
   return {};
 }
 
-}  // namespace
-
-Observation::Observation(const Exchange& exchange)
-    : totals(exchange.compute_totals()), fund(exchange.get_insurance_fund()) {
-  for (AccountIndex account = 0; account < exchange.get_account_count(); ++account)
-    accounts.push_back(exchange.get_account_view(account));
-  for (size_t market = 0; market < exchange.get_market_count(); ++market)
-    markets.push_back({exchange.get_market_parameters(market), exchange.get_market_status(market)});
+Result<> check_events(const Step& step) {
+  for (const FillEvent& fill : select_events<FillEvent>(step.events)) TUVALO_TRY(check_fill(step, fill));
+  for (const OrderAcceptedEvent& event : select_events<OrderAcceptedEvent>(step.events)) {
+    const MarketState state = step.before.markets[event.order.market].status.state;
+    if (state == MarketState::paused || state == MarketState::settled)
+      return make_error("a {} market took an order", get_name(state));
+  }
+  return {};
 }
+
+}  // namespace
 
 PositionView Observation::get_position(AccountIndex account, MarketId market) const {
   const std::vector<PositionView>& positions = accounts[account].positions;
@@ -177,38 +218,62 @@ PositionView Observation::get_position(AccountIndex account, MarketId market) co
   return position == positions.end() ? PositionView{market} : *position;
 }
 
-Result<> check_step(const Step& step) {
-  TUVALO_TRY(check_totals(step.after));
-  for (const FillEvent& fill : select_events<FillEvent>(step.events))
-    TUVALO_TRY(check_fill(step.before.markets[fill.market], fill));
-  for (const OrderAcceptedEvent& event : select_events<OrderAcceptedEvent>(step.events)) {
-    const MarketState state = step.before.markets[event.order.market].status.state;
-    if (state == MarketState::paused || state == MarketState::settled)
-      return make_error("a {} market took an order", get_name(state));
-  }
-  if (step.before.totals.bad_debt > 0 && !select_events<WithdrawalEvent>(step.events).empty())
-    return make_error("a withdrawal passed bad debt");
-  for (AccountIndex account = 0; account < step.after.accounts.size(); ++account)
-    TUVALO_TRY(check_isolation(step, account));
-  return {};
+CoalitionChecker::CoalitionChecker(const Observation& start) : coalitions_(start.accounts.size()) {
+  std::iota(coalitions_.begin(), coalitions_.end(), 0);
+  for (const AccountView& view : start.accounts) net_deposits_.push_back(view.balance);
 }
 
-Result<> check_block_end(const Step& step) {
-  const std::vector<FillEvent> fills = select_events<FillEvent>(step.events);
-  Money budget;
-  for (size_t market = 0; market < step.after.markets.size(); ++market) {
-    if (std::ranges::count(fills, market, &FillEvent::market) > 0)
-      budget += step.after.markets[market].parameters.insurance_budget;
+Result<> CoalitionChecker::check_step(const Step& step) {
+  for (auto entry = step.events.begin(); entry != step.events.end(); ++entry) {
+    const auto& [account, event] = *entry;
+    if (std::holds_alternative<DepositEvent>(event) || std::holds_alternative<WithdrawalEvent>(event))
+      net_deposits_[account] += *get_cash_change(event);
+    if (std::holds_alternative<WriteOffEvent>(event) && first_payment_.empty()) first_payment_ = "a write-off";
+    const auto* fill = std::get_if<FillEvent>(&event);
+    if (fill == nullptr) continue;
+    // The other side of a trade is the next event.
+    ++entry;
+    const auto [low, high] = std::minmax({coalitions_[account], coalitions_[entry->account]});
+    std::ranges::replace(coalitions_, high, low);
+    if (std::get<FillEvent>(entry->event).fee < Money(0) && first_payment_.empty())
+      first_payment_ = fill->type == FillType::maker ? "a resting order" : "a deleveraging";
   }
-  for (const FillEvent& fill : fills) {
-    if (fill.type == FillType::liquidation) budget += std::max(fill.fee, Money(0));
+  std::vector<Money> gains(coalitions_.size());
+  for (AccountIndex account = 0; account < coalitions_.size(); ++account)
+    gains[coalitions_[account]] += step.after.accounts[account].equity - net_deposits_[account];
+  if (std::ranges::max(gains) <= Money(0)) return {};
+  return make_error("a coalition gained after the fund paid for {}",
+                    first_payment_.empty() ? "nothing" : first_payment_);
+}
+
+// A finished hour is charged at the first fresh mark.
+std::vector<__int128> PromiseChecker::take_charged_funding(const Step& step) {
+  std::vector<__int128> charges(due_funding_.size());
+  for (size_t id = 0; id < charges.size(); ++id) {
+    const MarketView& market = step.after.markets[id];
+    const MarketStatus& status = market.status;
+    if (status.funding_time_ms != step.before.markets[id].status.funding_time_ms)
+      due_funding_[id] += __int128{compute_value(market, status.oracle_price, 1)} * status.funding_rate_ppb;
+    if (is_active(status) || status.state == MarketState::settled) charges[id] = std::exchange(due_funding_[id], 0);
   }
-  if (step.before.fund - step.after.fund > budget) return make_error("the fund paid more than the markets' budgets");
+  return charges;
+}
+
+void PromiseChecker::check_step(const Step& step) {
+  const auto record_error = [&](const Result<>& result) {
+    if (!result) violations_.insert(result.error().message);
+  };
+  record_error(check_totals(step.after));
+  record_error(check_solvency(step));
+  record_error(coalitions_.check_step(step));
+  record_error(check_events(step));
+  const std::vector<__int128> charges =
+      step.kind == StepKind::action ? std::vector<__int128>() : take_charged_funding(step);
   for (AccountIndex account = 0; account < step.after.accounts.size(); ++account) {
-    TUVALO_TRY(check_account_at_block_end(step, account));
-    TUVALO_TRY(check_settlements(step.after, step.after.accounts[account]));
+    record_error(check_isolation(step, account));
+    if (step.kind != StepKind::action) record_error(check_account(step, account, charges));
+    if (step.kind == StepKind::block_end) record_error(check_settlements(step.after, step.after.accounts[account]));
   }
-  return {};
 }
 
 }  // namespace tuvalo::exchange::promises

@@ -1,6 +1,8 @@
 // The exchange's promises about money, as conditions on its public views and events. It computes no margin, price or
-// ranking, so it shares no logic with the engine or with the naive model.
+// ranking, so it shares no logic with the engine or with the reference model.
 #pragma once
+
+#include <set>
 
 #include "exchange/exchange.hpp"
 
@@ -8,7 +10,14 @@ namespace tuvalo::exchange::promises {
 
 // What can be read from an exchange at one moment.
 struct Observation {
-  explicit Observation(const Exchange& exchange);
+  explicit Observation(const auto& exchange) : fund(exchange.get_insurance_fund()) {
+    const auto sums = exchange.compute_totals();
+    totals = {sums.equity, sums.insurance_fund, sums.fees, sums.bad_debt, sums.net_deposits};
+    for (AccountIndex account = 0; account < exchange.get_account_count(); ++account)
+      accounts.push_back(exchange.get_account_view(account));
+    for (size_t market = 0; market < exchange.get_market_count(); ++market)
+      markets.push_back({exchange.get_market_parameters(market), exchange.get_market_status(market)});
+  }
 
   // A flat position in cross mode if the view lists none.
   protocol::PositionView get_position(AccountIndex account, protocol::MarketId market) const;
@@ -19,16 +28,50 @@ struct Observation {
   protocol::Money fund;
 };
 
-// One call of the exchange.
+enum class StepKind : uint8_t {
+  action,    // One action or transfer.
+  prices,    // A block's votes and reports, and the move of the marks.
+  block_end  // In a state too small to exceed any limit on work.
+};
+
 struct Step {
+  StepKind kind = StepKind::action;
   const Observation& before;
   std::span<const AccountEvent> events;
   const Observation& after;
 };
 
-// Each returns an error that names the first broken promise.
-[[nodiscard]] Result<> check_step(const Step& step);
-// The further promises of a `step` that ends a block, in a state too small to exceed any limit on work.
-[[nodiscard]] Result<> check_block_end(const Step& step);
+// The fund's promise: a set of accounts that have traded only with each other never holds and withdraws more than it
+// deposited.
+class CoalitionChecker {
+ public:
+  // Requires that nobody in `start` has a position.
+  explicit CoalitionChecker(const Observation& start);
+
+  // The error names what the fund paid for first.
+  [[nodiscard]] Result<> check_step(const Step& step);
+
+ private:
+  std::vector<AccountIndex> coalitions_;  // By account, the lowest index of its set.
+  std::vector<protocol::Money> net_deposits_;
+  std::string first_payment_;
+};
+
+// Checks every promise. It must see each step from `start` on.
+class PromiseChecker {
+ public:
+  explicit PromiseChecker(const Observation& start) : coalitions_(start), due_funding_(start.markets.size()) {}
+
+  void check_step(const Step& step);
+  const std::set<std::string>& get_violations() const { return violations_; }
+
+ private:
+  // Returns what each market charged a long per lot in `step`, in 10^-9 micro-USD.
+  std::vector<__int128> take_charged_funding(const Step& step);
+
+  CoalitionChecker coalitions_;
+  std::vector<__int128> due_funding_;
+  std::set<std::string> violations_;
+};
 
 }  // namespace tuvalo::exchange::promises

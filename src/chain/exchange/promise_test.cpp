@@ -6,6 +6,7 @@
 #include <random>
 #include <set>
 
+#include "exchange/collusion_testing.hpp"
 #include "exchange/exchange_testing.hpp"
 #include "exchange/promise_checker_testing.hpp"
 
@@ -19,21 +20,22 @@ constexpr MarketId market_count = 3;
 
 class Scenario : private TestVenue {
  public:
-  Scenario(uint64_t seed, ProtocolVersion first_version)
-      : TestVenue(first_version), random_(seed), has_state_changes_(seed % 2 == 1) {
+  explicit Scenario(uint64_t seed) : random_(seed), has_state_changes_(seed % 2 == 1) {
     for (MarketId market = 0; market < market_count; ++market) {
       add_market({.name = fmt::format("M{}", market), .insurance_budget = to_usd(seed % 4 < 2 ? 1'000'000 : 0)},
                  10'000);
     }
     for (AccountIndex account = 0; account < account_count; ++account) {
       add_account(to_usd(10'000));
-      if (account % 4 != 0) apply_action(account, SetMarginMode{0, MarginMode::isolated});
+      if (account % 4 != 0) TUVALO_ASSERT(exchange.apply(account, SetMarginMode{0, MarginMode::isolated}));
     }
   }
 
   std::set<std::string> find_violations(int block_count) {
-    open_positions();
+    checker_.emplace(Observation(exchange));
+    run_step([&] { open_positions(); });
     for (int block = 0; block < block_count; ++block) run_block();
+    violations_.insert(checker_->get_violations().begin(), checker_->get_violations().end());
     return violations_;
   }
 
@@ -45,32 +47,11 @@ class Scenario : private TestVenue {
     if (!result) violations_.insert(result.error().message);
   }
 
-  void run_step(const auto& call, bool is_block_end = false) {
+  void run_step(const auto& call, StepKind kind = StepKind::action) {
     exchange.clear_events();
     const Observation before(exchange);
     call();
-    const Observation after(exchange);
-    const Step step{before, exchange.get_events(), after};
-    record_error(check_step(step));
-    if (!is_block_end) return;
-    record_error(check_block_end(step));
-    check_deleveraging_prices(step);
-  }
-
-  // No scenario is long enough for a mark to stop being recent.
-  void check_deleveraging_prices(const Step& step) {
-    Money funding;
-    for (AccountIndex account = 0; account < account_count; ++account, funding = {}) {
-      for (const FundingEvent& event : select_events<FundingEvent>(step.events, account))
-        funding += std::max(event.amount, Money(0));
-      for (const FillEvent& fill : select_events<FillEvent>(step.events, account)) {
-        const std::set<Price>& marks = marks_[fill.market];
-        const bool is_beyond_marks =
-            fill.side == Side::buy ? fill.price > *marks.rbegin() : fill.price < *marks.begin();
-        if (fill.type == FillType::auto_deleverage && is_beyond_marks && fill.realized_pnl + funding < Money(-1))
-          violations_.insert("deleveraging took more than the market's move and the holder's profit");
-      }
-    }
+    checker_->check_step({kind, before, exchange.get_events(), Observation(exchange)});
   }
 
   void apply_action(AccountIndex account, const TradingAction& action) {
@@ -87,22 +68,20 @@ class Scenario : private TestVenue {
   }
 
   void run_block() {
-    if (draw_chance(30))
-      std::ignore = exchange.deposit_to_insurance_fund(exchange.get_bad_debt() +
-                                                       to_usd(std::max<int64_t>(draw(-30'000, 30'000), 0)));
+    if (draw_chance(30)) TUVALO_ASSERT(exchange.deposit_to_insurance_fund(to_usd(draw(1, 30'000))));
     if (draw_chance(70)) {
       MarketParameters parameters = exchange.get_market_parameters(0);
       parameters.insurance_budget = to_usd(draw(0, 10'000));
       record_error(exchange.update_market(0, parameters));
     }
     const bool has_gap = height == 1 || draw_chance(30);
-    for (MarketId market = 0; market < market_count; ++market) change_market(market, has_gap);
-    const Money old_bad_debt = exchange.get_bad_debt();
-    const bool can_winners_pay = can_deleverage_without_loss();
+    const auto change_markets = [&] {
+      for (MarketId market = 0; market < market_count; ++market) change_market(market, has_gap);
+      exchange.update_marks();
+    };
+    run_step(change_markets, StepKind::prices);
     for (int64_t count = draw(-10, 30); count > 0; --count) run_action();
-    run_step([&] { exchange.end_block(); }, /*is_block_end=*/true);
-    if (can_winners_pay && exchange.get_bad_debt() > old_bad_debt)
-      violations_.insert("profit left before the deleveraging");
+    run_step([&] { exchange.end_block(); }, StepKind::block_end);
 
     const Bytes bytes = encode(exchange);
     Result<Exchange> decoded = decode<Exchange>(bytes);
@@ -110,21 +89,7 @@ class Scenario : private TestVenue {
     if (decoded) exchange = std::move(*decoded);
     if (encode(exchange) != bytes) violations_.insert("a round trip changed the encoding");
     time_ms += draw_chance(8) ? funding_interval_ms : draw(50, 6'000);
-    exchange.begin_block(++height, time_ms, version);
-  }
-
-  // Whether one account is bankrupt, and the other side of one market would pay all of its deficit if nobody acted in
-  // this block.
-  bool can_deleverage_without_loss() const {
-    Exchange idle = exchange;
-    for (AccountIndex account = 0; account < account_count; ++account) TUVALO_ASSERT(idle.apply(account, CancelAll{}));
-    idle.end_block();
-    const std::vector<FillEvent> fills = select_events<FillEvent>(idle.get_events());
-    const auto has_other_payer = [&](const FillEvent& fill) {
-      return fill.fee < Money(0) || fill.market != fills.front().market;
-    };
-    return select_events<LiquidationEvent>(idle.get_events()).size() == 1 &&
-           select_events<WriteOffEvent>(idle.get_events()).empty() && std::ranges::none_of(fills, has_other_payer);
+    exchange.begin_block(++height, time_ms);
   }
 
   void change_market(MarketId market, bool has_gap) {
@@ -137,11 +102,9 @@ class Scenario : private TestVenue {
     } else if (draw_chance(1)) {
       std::ignore = exchange.set_market_state(market, MarketState::settled, price);
     }
-    marks_[market].insert(exchange.get_market_status(market).oracle_price);
     if (draw_chance(20)) return;
     const Observation before(exchange);
     std::ignore = exchange.set_oracle_price(market, price);
-    marks_[market].insert(exchange.get_market_status(market).oracle_price);
     if (before.markets[market].status.state == MarketState::paused && Observation(exchange).accounts != before.accounts)
       violations_.insert("a price in a pause changed an account");
   }
@@ -189,36 +152,32 @@ class Scenario : private TestVenue {
 
   std::mt19937_64 random_;
   bool has_state_changes_;
-  std::vector<std::set<Price>> marks_{market_count, {Price(10'000)}};
+  std::optional<PromiseChecker> checker_;
   std::set<std::string> violations_;
 };
 
 // Returns each broken promise with its first seed. Most scenarios end after the gap of their first block.
-std::map<std::string, uint64_t> search_scenarios(ProtocolVersion version, uint64_t long_scenario_count) {
+std::map<std::string, uint64_t> search_scenarios(uint64_t long_scenario_count) {
   constexpr uint64_t long_scenario_interval = 41;
   constexpr int long_block_count = 40;
   std::map<std::string, uint64_t> violations;
   for (uint64_t seed = 0; seed < long_scenario_count * long_scenario_interval; ++seed) {
     const int block_count = seed % long_scenario_interval == 0 ? long_block_count : 1;
-    for (const std::string& violation : Scenario(seed, version).find_violations(block_count))
+    for (const std::string& violation : Scenario(seed).find_violations(block_count))
       violations.emplace(violation, seed);
   }
   return violations;
 }
 
 TEST(Promises, HoldThroughGapsPausesAndSettlements) {
-  EXPECT_THAT(search_scenarios(latest_protocol_version, get_property_seed_count(100)), testing::IsEmpty());
+  EXPECT_THAT(search_scenarios(get_property_seed_count(100)), testing::IsEmpty());
 }
 
-TEST(Promises, SearchFindsTheFaultsOfVersion2) {
-  const auto violations = search_scenarios(2, 75);
-  // The first is the negative cover of an overdrawn budget.
-  for (const char* expected :
-       {"a liquidation fee exceeds 1%", "the fund is negative", "profit left before the deleveraging",
-        "a price in a pause changed an account", "the cross balance paid a loss that was not its own",
-        "deleveraging took more than the market's move and the holder's profit"}) {
-    EXPECT_THAT(violations, testing::Contains(testing::Key(expected)));
-  }
+TEST(Promises, NoCoalitionGainsFromTheFund) {
+  const auto begin_block = [](Exchange& exchange, uint64_t height, uint64_t time_ms) {
+    exchange.begin_block(height, time_ms);
+  };
+  EXPECT_THAT(search_collusions<Exchange>(get_property_seed_count(2'000), begin_block), testing::IsEmpty());
 }
 
 }  // namespace

@@ -40,6 +40,11 @@ class Comparison {
     return markets;
   }
 
+  void update_marks() {
+    engine_.update_marks();
+    model_.update_marks();
+  }
+
   Result<> run_step(int step, std::set<std::string>& coverage) {
     const int64_t kind = step < 12 ? 0 : source_.draw(0, 99);
     if (kind < 12) {
@@ -49,6 +54,8 @@ class Comparison {
       const int64_t price = source_.draw_mark(engine_.get_market_status(market).oracle_price.value);
       TUVALO_TRY(compare_results(engine_.set_oracle_price(market, Price(price)), model_.set_oracle_price(market, price),
                                  coverage));
+      // Otherwise the mark lags until it moves together with a later one.
+      if (source_.draw_chance(70)) update_marks();
     } else if (kind == 20 && source_.draw_chance(30)) {
       const MarketParameters parameters = source_.draw_market(0);
       TUVALO_TRY(engine_.update_market(0, parameters));
@@ -184,8 +191,9 @@ class Comparison {
     const Totals totals = engine_.compute_totals();
     if (totals.equity + totals.insurance_fund + totals.fees - totals.bad_debt != totals.net_deposits)
       return make_error("money is not conserved");
-    if (model_.get_fees() != totals.fees || model_.get_bad_debt() != totals.bad_debt)
-      return make_error("the fees or the bad debt differ");
+    if (totals.bad_debt != 0) return make_error("there is bad debt");
+    if (model_.get_fees() != totals.fees || model_.get_fund() != engine_.get_insurance_fund().value)
+      return make_error("the fees or the fund differ");
     return {};
   }
 
@@ -200,13 +208,14 @@ class Comparison {
 
 TEST(Property, EngineAgreesWithModel) {
   std::set<std::string> coverage;
-  for (uint64_t seed = 0; seed < get_property_seed_count(60); ++seed) {
+  for (uint64_t seed = 0; seed < get_property_seed_count(150); ++seed) {
     const Result<> result = Comparison(seed, Bug::none).run(coverage);
     ASSERT_TRUE(result) << "seed " << seed << ", " << result.error().message;
   }
-  // The limits on counts and work are beyond these small states and have tests of their own.
+  // The limits on counts and work are beyond these small states and have tests of their own, as has bad debt.
   coverage.insert({"too_many_orders", "work_limit", "client_order_id_too_old", "cancel match_limit",
-                   "cancel insufficient_collateral", "cancel open_interest_cap"});
+                   "cancel insufficient_collateral", "withdrawals_gated",
+                   fmt::format("event {}", TradingEvent(WriteOffEvent()).index())});
   const auto expect_all = [&]<class Enum>(std::string_view prefix, Enum last) {
     for (int value = 0; value <= static_cast<int>(last); ++value) {
       const std::string name = fmt::format("{}{}", prefix, get_name(static_cast<Enum>(value)));

@@ -6,59 +6,59 @@
 namespace tuvalo::exchange {
 namespace {
 
-struct Assessment {
+// Every mark crosses it, so the account is found as soon as the market is fresh.
+constexpr int64_t crossed_level = INT64_MAX;
+
+// What the review of one margin group needs.
+struct GroupReview {
+  Margins margins;
+  Wide notional = 0;
+  Wide settled_maintenance = 0;
   int64_t position_count = 0;
-  Wide cross_notional = 0;
-  bool is_under_water = false;
-  std::optional<int64_t> priority;  // Present if a group under water has a position with a fresh mark.
+  bool has_fresh_position = false;
+
+  void add_position(const State& state, const Position& position) {
+    const Market& market = state.markets[position.market];
+    notional += multiply(position.get_lots(), market.lot_value);
+    settled_maintenance += compute_settled_maintenance(market, position);
+    ++position_count;
+    has_fresh_position = has_fresh_position || market.is_fresh(state.time_ms);
+  }
+
+  Margins get_required_margins() const { return release_settled_maintenance(margins, settled_maintenance); }
+  bool is_under_water() const { return position_count > 0 && get_required_margins().is_under_water(); }
+
+  // Lowest first. A group that already had its turn and waits only for liquidity goes behind all others, so that an
+  // empty book cannot keep the others from theirs.
+  int64_t compute_priority(bool is_liquidating) const {
+    const Margins required = get_required_margins();
+    const int64_t ratio = clamp_to(divide_down(required.equity * ratio_scale, required.maintenance), 0, ratio_scale);
+    return is_liquidating && !required.needs_backstop() ? ratio + ratio_scale : ratio;
+  }
+
+  // The share of its value that every position can lose within the slack. A short's maintenance margin grows by up to
+  // half of its loss, and each position can lose 2 micro-USD more to rounding.
+  int64_t compute_safe_move() const {
+    const Wide kept = is_under_water() ? 0 : get_required_margins().maintenance;
+    const Wide slack = std::max<Wide>(margins.equity - kept - 2 * Wide{position_count}, 0);
+    // The cap keeps the levels of well-funded accounts from moving with every fill.
+    return slack >= notional ? ratio_scale / 2
+                             : clamp_to(divide_down(2 * slack * ratio_scale, 3 * notional), 0, ratio_scale / 2);
+  }
 };
 
-// Lowest first. A group that already had its turn and waits only for liquidity goes behind all others, so that an empty
-// book cannot keep the others from theirs.
-int64_t compute_priority(const State& state, const Margins& margins, bool is_liquidating) {
-  const int64_t ratio =
-      clamp_to(divide_down(margins.equity * ratio_scale, margins.maintenance), -max_money, ratio_scale);
-  if (margins.equity < 0 && !state.is_before_version_3()) {
-    // Other bankruptcies may add a group's reserve to its deficit, so it follows them while its losses are still open.
-    return margins.reserve == 0
-               ? ratio - ratio_scale
-               : static_cast<int64_t>(divide_down(margins.equity * ratio_scale, margins.reserve - margins.equity));
-  }
-  return is_liquidating && !margins.needs_backstop() ? ratio + ratio_scale : ratio;
-}
-
-Assessment assess_account(const State& state, Account& account) {
-  Assessment assessment;
-  const auto assess_group = [&](const Margins& margins, bool& is_liquidating, bool is_fresh) {
-    if (!margins.is_under_water()) {
-      is_liquidating = false;
-      return;
-    }
-    assessment.is_under_water = true;
-    if (!is_fresh) return;
-    assessment.priority =
-        std::min(assessment.priority.value_or(INT64_MAX), compute_priority(state, margins, is_liquidating));
-  };
-
-  bool is_cross_fresh = false;
-  Wide cross_settled_maintenance = 0;
-  for (Position& position : account.positions) {
-    if (position.size == 0) continue;
-    const Market& market = state.markets[position.market];
-    ++assessment.position_count;
-    const Wide settled_maintenance = compute_settled_maintenance(state, position);
-    if (position.is_isolated()) {
-      assess_group(release_settled_maintenance(compute_position_margins(market, position), settled_maintenance),
-                   position.is_liquidating, market.is_fresh(state.time_ms));
-    } else {
-      assessment.cross_notional += multiply(position.get_lots(), market.lot_value);
-      cross_settled_maintenance += settled_maintenance;
-      is_cross_fresh = is_cross_fresh || market.is_fresh(state.time_ms);
-    }
-  }
-  assess_group(release_settled_maintenance(get_cross_margins(state, account), cross_settled_maintenance),
-               account.is_liquidating, is_cross_fresh);
-  return assessment;
+// `safe_move` is that of the position's group.
+void index_position(State& state, AccountIndex account, Position& position, int64_t safe_move, bool is_under_water) {
+  Market& market = state.markets[position.market];
+  const int64_t current = market.get_review_level(position.get_side());
+  const auto distance = static_cast<int64_t>(multiply(market.lot_value, safe_move) / ratio_scale);
+  const bool awaits_mark = is_under_water && !market.is_fresh(state.time_ms);
+  if (!awaits_mark && position.review_level >= current - distance && position.review_level <= current) return;
+  auto& index = market.review_index[position.get_side()];
+  if (position.review_level != no_level) index.erase({position.review_level, account});
+  // Using only 3/4 of the distance lets the level stay through most later fills.
+  position.review_level = awaits_mark ? crossed_level : current - distance * 3 / 4;
+  index.emplace(position.review_level, account);
 }
 
 void queue_liquidation(State& state, AccountIndex index, int64_t priority) {
@@ -67,120 +67,84 @@ void queue_liquidation(State& state, AccountIndex index, int64_t priority) {
   state.liquidation_queue.emplace(priority, index);
 }
 
-// The share of its value that every position of the group can lose without the group going under water. A short's
-// maintenance margin grows by up to half of its loss, and each position can lose 2 micro-USD more to rounding.
-int64_t compute_safe_move(const Margins& margins, Wide notional, int64_t position_count) {
-  const Wide slack = std::max<Wide>(margins.equity - margins.maintenance - 2 * Wide{position_count}, 0);
-  // The cap keeps the levels of well-funded accounts from moving with every fill.
-  return slack >= notional ? ratio_scale / 2
-                           : clamp_to(divide_down(2 * slack * ratio_scale, 3 * notional), 0, ratio_scale / 2);
-}
-
-void index_position(Market& market, AccountIndex account, Position& position, int64_t safe_move) {
-  const int64_t current = market.get_review_level(position.get_side());
-  const auto distance = static_cast<int64_t>(multiply(market.lot_value, safe_move) / ratio_scale);
-  if (position.review_level >= current - distance && position.review_level <= current) return;
-  auto& index = market.review_index[position.get_side()];
-  if (position.review_level != no_level) index.erase({position.review_level, account});
-  // Using only 3/4 of the distance lets the level stay through most later fills.
-  position.review_level = current - distance * 3 / 4;
-  index.emplace(position.review_level, account);
-}
-
-void index_account(State& state, AccountIndex index, const Assessment& assessment) {
+void review_account(State& state, AccountIndex index) {
   Account& account = state.accounts[index];
-  const int64_t cross_move = compute_safe_move(account.cross, assessment.cross_notional, assessment.position_count);
+  int64_t priority = INT64_MAX;
+  bool is_under_water = false;
+  const auto assess_group = [&](const GroupReview& group, bool& is_liquidating) {
+    is_liquidating = is_liquidating && group.is_under_water();
+    if (!group.is_under_water()) return;
+    is_under_water = true;
+    if (group.has_fresh_position) priority = std::min(priority, group.compute_priority(is_liquidating));
+  };
+
+  GroupReview cross{get_cross_margins(state, account)};
   for (Position& position : account.positions) {
     if (position.size == 0) continue;
-    Market& market = state.markets[position.market];
-    const int64_t safe_move = position.is_isolated()
-                                  ? compute_safe_move(compute_position_margins(market, position),
-                                                      multiply(position.get_lots(), market.lot_value), 1)
-                                  : cross_move;
-    index_position(market, index, position, safe_move);
+    if (!position.is_isolated()) {
+      cross.add_position(state, position);
+      continue;
+    }
+    GroupReview isolated{compute_position_margins(state.markets[position.market], position)};
+    isolated.add_position(state, position);
+    assess_group(isolated, position.is_liquidating);
+    index_position(state, index, position, isolated.compute_safe_move(), isolated.is_under_water());
   }
+  assess_group(cross, account.is_liquidating);
+  const int64_t cross_move = cross.compute_safe_move();
+  const bool is_cross_under_water = cross.is_under_water();
+  for (Position& position : account.positions) {
+    if (position.size != 0 && !position.is_isolated())
+      index_position(state, index, position, cross_move, is_cross_under_water);
+  }
+  if (priority != INT64_MAX) queue_liquidation(state, index, priority);
+  if (!is_under_water) cancel_unbacked_orders(state, index);
 }
 
-// Values the accounts whose level was crossed. New levels for the healthy ones can wait in the review queue.
-bool discover_accounts(State& state, Market& market, Side side, int64_t& work) {
+bool discover_side(State& state, Market& market, Side side, int64_t level,
+                   absl::FunctionRef<void(AccountIndex)> on_queued) {
   auto& index = market.review_index[side];
+  int64_t& work = state.budget.discovery_work;
   AccountPrefetcher prefetcher(state, market.id);
   auto entry = index.begin();
-  for (; entry != index.end() && entry->first > market.get_review_level(side) && --work >= 0; ++entry) {
+  for (; entry != index.end() && entry->first > level && work > 0; ++entry, --work) {
     prefetcher.advance(entry, index.end(), &RankedAccount::second);
-    const AccountIndex owner = entry->second;
-    Account& account = state.accounts[owner];
+    Account& account = state.accounts[entry->second];
     account.positions.find(market.id)->review_level = no_level;
-    if (std::exchange(state.get_block_work(account).is_discovered, true)) continue;
-    const Assessment assessment = assess_account(state, account);
-    work -= assessment.position_count;
-    if (assessment.priority) {
-      queue_liquidation(state, owner, *assessment.priority);
-    } else {
-      state.queue_review(owner);
-    }
+    if (!state.add_to_review_queue(entry->second)) continue;
+    work -= account.open_position_count;
+    on_queued(entry->second);
   }
   index.erase(index.begin(), entry);
-  return index.empty() || index.begin()->first <= market.get_review_level(side);
-}
-
-void drain_review_queue(State& state, int64_t work) {
-  AccountPrefetcher prefetcher(state);
-  for (size_t count = state.review_queue.size(); count > 0 && work > 0; --count) {
-    prefetcher.advance(state.review_queue.begin(), state.review_queue.end());
-    const AccountIndex index = state.review_queue.front();
-    state.review_queue.pop_front();
-    state.accounts[index].is_in_review_queue = false;
-    const Assessment assessment = assess_account(state, state.accounts[index]);
-    work -= 1 + assessment.position_count;
-    if (assessment.priority) {
-      queue_liquidation(state, index, *assessment.priority);
-    } else if (assessment.is_under_water) {
-      state.queue_review(index);
-    } else {
-      index_account(state, index, assessment);
-      cancel_unbacked_orders(state, index);
-    }
-  }
+  return index.empty() || index.begin()->first <= level;
 }
 
 }  // namespace
 
-std::vector<AccountIndex> list_accounts_at_risk(const State& state) {
-  std::vector<AccountIndex> accounts(state.review_queue.begin(), state.review_queue.end());
-  for (const auto& [priority, account] : state.liquidation_queue) accounts.push_back(account);
-  for (const Market& market : state.markets) {
+bool discover_accounts(State& state, absl::FunctionRef<int64_t(const Market&, Side)> get_level,
+                       absl::FunctionRef<void(AccountIndex)> on_queued) {
+  for (Market& market : state.markets) {
+    if (!market.is_fresh(state.time_ms)) continue;
     for (const Side side : both_sides) {
-      for (const auto& [level, account] : market.review_index[side]) {
-        if (level <= market.get_review_level(side)) break;
-        accounts.push_back(account);
-      }
+      if (!discover_side(state, market, side, get_level(market, side), on_queued)) return false;
     }
   }
-  std::ranges::sort(accounts);
-  accounts.erase(std::unique(accounts.begin(), accounts.end()), accounts.end());
-  return accounts;
-}
-
-void queue_if_under_water(State& state, AccountIndex index) {
-  if (const auto priority = assess_account(state, state.accounts[index]).priority)
-    queue_liquidation(state, index, *priority);
+  return true;
 }
 
 bool review_accounts(State& state) {
-  // Matching waits for these, so neither a backlog of reviews nor the priority from an earlier mark may delay them.
-  for (const AccountIndex index : state.bankrupt_accounts) queue_if_under_water(state, index);
-  int64_t work = discovery_work_per_block;
-  bool is_complete = true;
-  // The first market rotates, so that one market's backlog cannot starve another.
-  for (size_t offset = 0; offset < state.markets.size() && is_complete; ++offset) {
-    Market& market = state.markets[(state.height + offset) % state.markets.size()];
-    is_complete =
-        discover_accounts(state, market, Side::buy, work) && discover_accounts(state, market, Side::sell, work);
+  const bool is_discovered = discover_accounts(
+      state, [](const Market& market, Side side) { return market.get_review_level(side); }, [](AccountIndex) {});
+  AccountPrefetcher prefetcher(state);
+  for (int64_t work = review_work_per_block; !state.review_queue.empty() && work > 0;) {
+    prefetcher.advance(state.review_queue.begin(), state.review_queue.end());
+    const AccountIndex index = state.review_queue.front();
+    state.review_queue.pop_front();
+    state.accounts[index].is_in_review_queue = false;
+    if (--state.budget.free_reviews < 0) work -= 1 + state.accounts[index].open_position_count;
+    review_account(state, index);
   }
-  drain_review_queue(state, state.is_version_1() ? review_work_per_block
-                                                 : std::clamp(work, min_review_work_per_block, review_work_per_block));
-  return is_complete;
+  return is_discovered && state.review_queue.empty();
 }
 
 }  // namespace tuvalo::exchange

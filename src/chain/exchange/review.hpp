@@ -1,22 +1,24 @@
-// Finds the accounts under water without scanning the others.
+// Finds the accounts at risk without scanning the others.
 //
-// An account's slack (equity minus maintenance margin) is divided among its positions in proportion to notional, which
-// gives each position a review level in its market's index. While no market has fallen to such a level the account
-// cannot be under water. So a new mark costs only the accounts whose level it crossed, and an order costs nothing.
-// Every account with a position has safe levels, or is in the review queue, or is in the liquidation queue.
+// A group's slack is its equity above maintenance margin, or all of its equity if it is under water. That slack is
+// divided among its positions in proportion to notional, which gives each position a review level in its market's
+// index. While no market has fallen to such a level, a healthy group stays healthy and no equity is negative. So a new
+// mark costs only the accounts whose level it crosses. Every account has safe levels or is in the review queue.
 #pragma once
+
+#include <absl/functional/function_ref.h>
 
 #include "exchange/state.hpp"
 
 namespace tuvalo::exchange {
 
-// Every account that may be under water, ascending.
-std::vector<AccountIndex> list_accounts_at_risk(const State& state);
+// In each fresh market, removes the levels above `get_level(market, side)` and adds their accounts to the review queue.
+// Calls `on_queued` for each account that was not in it. Returns false if the block's budget ran out first.
+bool discover_accounts(State& state, absl::FunctionRef<int64_t(const Market&, Side)> get_level,
+                       absl::FunctionRef<void(AccountIndex)> on_queued);
 
-// Puts the account in the liquidation queue at its current priority, if it can be liquidated.
-void queue_if_under_water(State& state, AccountIndex index);
-
-// Moves accounts under water to the liquidation queue, within the block's work. Returns false if crossed levels remain.
+// Gives the accounts of the review queue new levels, and adds those under water to the liquidation queue. Returns false
+// if the block's budget ran out first.
 bool review_accounts(State& state);
 
 }  // namespace tuvalo::exchange

@@ -70,6 +70,7 @@ TradingResult apply_action(State& state, AccountIndex account, const protocol::T
     return refuse(TradingRefusal::no_isolated_position);
   }
   if (amount < 0 && !market.is_fresh(state.time_ms)) return refuse(TradingRefusal::stale_oracle);
+  if (amount < 0 && market.is_lagging(state.time_ms)) return refuse(TradingRefusal::liquidation_pending);
   const WithdrawalLimit limit =
       amount > 0 ? compute_withdrawal_limit(state, account)
                  : WithdrawalLimit{compute_free_equity(compute_position_margins(market, *position),

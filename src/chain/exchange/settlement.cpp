@@ -5,7 +5,7 @@
 namespace tuvalo::exchange {
 namespace {
 
-// A negative `amount` is a payment by the fund, within get_available_insurance().
+// A negative `amount` is a payment by the fund, within its balance and the market's budget.
 void transfer_to_insurance(State& state, Market& market, int64_t amount) {
   state.treasury.credit(state.treasury.insurance_fund, std::max<int64_t>(amount, 0));
   state.treasury.insurance_fund += std::min<int64_t>(amount, 0);
@@ -47,13 +47,6 @@ bool store_position(Market& market, AccountIndex account, Account& owner, const 
   return has_ended;
 }
 
-void record_loss_in_pause(State& state, AccountIndex account, int64_t loss) {
-  for (const Position& position : state.accounts[account].positions) {
-    Market& market = state.markets[position.market];
-    if (position.size != 0 && !position.is_isolated() && market.is_paused()) market.losses_in_pause[account] += loss;
-  }
-}
-
 // Returns true if the position closed or reversed.
 bool settle_fill(State& state, Market& market, const TradeParty& party) {
   const FillTerms& terms = party.outcome.terms;
@@ -61,8 +54,6 @@ bool settle_fill(State& state, Market& market, const TradeParty& party) {
   Account& account = state.accounts[party.account];
   account.cash = after.cash;
   account.cross = after.cross;
-  if (after.cross.held > 0 && party.outcome.realized_pnl < 0 && !after.position.is_isolated())
-    record_loss_in_pause(state, party.account, -party.outcome.realized_pnl);
   if (party.type == protocol::FillType::liquidation) {
     transfer_to_insurance(state, market, terms.fee);
   } else {
@@ -82,7 +73,17 @@ void write_off_deficit(State& state, Market& market, AccountIndex index) {
   Position& position = *account.positions.find(market.id);
   const bool is_group_flat = position.is_isolated() ? position.size == 0 : account.cross.maintenance == 0;
   const Wide deficit = -(position.is_isolated() ? position.isolated_margin : account.cash);
-  if (is_group_flat && deficit > 0) write_off_amount(state, market, index, deficit);
+  if (!is_group_flat || deficit <= 0) return;
+  const auto covered = static_cast<int64_t>(std::min<Wide>(
+      {deficit, state.treasury.insurance_fund, market.parameters.insurance_budget.value - market.insurance_drawn}));
+  transfer_to_insurance(state, market, -covered);
+  state.treasury.bad_debt += deficit - covered;
+  if (position.is_isolated()) {
+    account.set_isolated_margin(position, 0);
+  } else {
+    add_cash(account, deficit);
+  }
+  state.emit_amount(index, protocol::WriteOffEvent{}, deficit);
 }
 
 void finish_position(State& state, Market& market, AccountIndex account) {
@@ -99,33 +100,6 @@ void settle_trade(State& state, Market& market, const TradeParty& maker, const T
   const bool has_taker_ended = settle_fill(state, market, taker);
   if (has_maker_ended) finish_position(state, market, maker.account);
   if (has_taker_ended) finish_position(state, market, taker.account);
-}
-
-void write_off_amount(State& state, Market& market, AccountIndex index, Wide deficit) {
-  Account& account = state.accounts[index];
-  Position& position = *account.positions.find(market.id);
-  const auto covered = static_cast<int64_t>(std::min<Wide>(deficit, get_available_insurance(state, market)));
-  transfer_to_insurance(state, market, -covered);
-  state.treasury.bad_debt += deficit - covered;
-  if (position.is_isolated()) {
-    account.set_isolated_margin(position, 0);
-  } else {
-    add_cash(account, deficit);
-  }
-  state.emit_amount(index, protocol::WriteOffEvent{}, deficit);
-}
-
-int64_t get_available_insurance(const State& state, const Market& market) {
-  return std::min(clamp_to(state.treasury.insurance_fund, 0, INT64_MAX),
-                  market.parameters.insurance_budget.value - market.insurance_drawn);
-}
-
-void repair_insurance(State& state) {
-  Treasury& treasury = state.treasury;
-  if (treasury.insurance_fund < 0) treasury.bad_debt -= std::exchange(treasury.insurance_fund, 0);
-  for (Market& market : state.markets) {
-    market.insurance_drawn = std::min(market.insurance_drawn, market.parameters.insurance_budget.value);
-  }
 }
 
 }  // namespace tuvalo::exchange

@@ -4,17 +4,20 @@
 
 #include "exchange/bulk_cancel.hpp"
 #include "exchange/funding.hpp"
+#include "exchange/migration.hpp"
 #include "exchange/open_orders.hpp"
 #include "exchange/order_entry.hpp"
 #include "exchange/views.hpp"
-#include "protocol/supported_version.hpp"
 
 namespace tuvalo::exchange {
 namespace {
 
+constexpr uint16_t format_version = 4;
+
 // No reachable amount comes near these, and no computation on amounts within them overflows.
 constexpr Wide max_stored_money = Wide{1} << 90;
 constexpr Wide max_funding_index = Wide{1} << 100;
+constexpr Wide max_due_funding = Wide{1} << 80;
 constexpr Wide max_exact_funding = Wide{1} << 120;
 
 bool is_within(Wide value, Wide low, Wide high) { return value >= low && value <= high; }
@@ -22,23 +25,15 @@ bool is_within(Wide value, Wide magnitude) { return is_within(value, -magnitude,
 
 bool is_ranked_before(const ScoredAccount& left, const ScoredAccount& right) { return right < left; }
 
-void encode_market(Encoder& encoder, const State& state, const Market& market) {
+void encode_market(Encoder& encoder, const Market& market) {
   encoder.write(market);
   for (DeleverageRanking ranking : market.rankings.values) {
     // The layout of a heap depends on its history. A descending array is canonical, and is a heap too.
     std::ranges::sort(ranking.heap, is_ranked_before);
-    if (state.is_version_1()) {
-      std::vector<AccountIndex> accounts(ranking.heap.size());
-      std::ranges::transform(ranking.heap, accounts.rbegin(), &ScoredAccount::account);
-      encoder.write(accounts, ranking.time_ms);
-    } else {
-      encoder.write(ranking);
-    }
+    encoder.write(ranking);
   }
-  if (!state.is_version_1()) encoder.write(market.status.state, market.recent_marks);
-  if (!state.is_before_version_3())
-    encoder.write(market.daily_marks, market.has_kept_mark, market.correction_period_count, market.announced_price,
-                  market.losses_in_pause);
+  encoder.write(market.status.state, market.recent_marks, market.daily_marks, market.has_kept_mark,
+                market.announced_price, market.mark, market.due_funding, market.move_ticks, market.move_funding);
 }
 
 // Calls `visit(account, position, list)` for each list of open orders whose order must be encoded.
@@ -104,10 +99,9 @@ void encode_book_side(Encoder& encoder, const State& state, MarketId market, Sid
   encoder.write(false);
 }
 
-// The part of the state that version 1 does not have.
 void encode_deferred_work(Encoder& encoder, const State& state, const auto& flush_if_large) {
   encoder.write(state.fired_switch_heights, state.next_removal_account, state.interrupted_liquidation,
-                state.ranking_equities);
+                state.ranking_equities, state.inherited_bankruptcies, state.move, state.move.closing_queue);
   encode_list_orders(encoder, state);
   for (const auto& [account, lists] : state.cancelled_orders) {
     flush_if_large();
@@ -123,9 +117,8 @@ void encode_deferred_work(Encoder& encoder, const State& state, const auto& flus
   for (const auto& [key, trigger] : state.triggers) encoder.write(trigger.cancel_reason);
 }
 
-void encode_account(Encoder& encoder, const State& state, const Account& account) {
-  encoder.write(account.cash, account.liquidation_priority, account.is_liquidating);
-  account.used_ids.encode_to(encoder, state.version);
+void encode_account(Encoder& encoder, const Account& account) {
+  encoder.write(account.cash, account.liquidation_priority, account.is_liquidating, account.used_ids);
   encoder.write(static_cast<uint16_t>(
       std::count_if(account.positions.begin(), account.positions.end(), std::mem_fn(&Position::has_encoded_state))));
   for (const Position& position : account.positions) {
@@ -139,12 +132,16 @@ class StateDecoder {
   StateDecoder(Decoder& decoder, State& state) : decoder_(decoder), state_(state) {}
 
   void decode() {
-    const auto version = decoder_.read<uint16_t>();
-    check(is_within(version, protocol::first_protocol_version, protocol::get_supported_version()),
+    decoder_.read(format_);
+    check(is_within(format_, migrated_format_version, format_version),
           "the exchange state has an unknown format version");
-    state_.version = static_cast<protocol::ProtocolVersion>(version);
-    decoder_.read(state_.height, state_.time_ms, state_.funding_sample_time_ms, state_.trigger_sequence,
-                  state_.discovery_wait_blocks, state_.treasury);
+    decoder_.read(state_.height, state_.time_ms, state_.funding_sample_time_ms, state_.trigger_sequence);
+    if (is_old_format()) {
+      decoder_.read<uint32_t>();  // For how many blocks liquidations had waited.
+    } else {
+      decoder_.read(state_.is_review_behind);
+    }
+    decoder_.read(state_.treasury);
     check(state_.funding_sample_time_ms <= state_.time_ms && is_treasury_valid(),
           "the treasury or a time is out of range");
     repeat([&] { decode_market(); });
@@ -156,11 +153,14 @@ class StateDecoder {
     decode_dead_man_switches();
     repeat([&] { decode_blocked_id(); });
     repeat([&] { decode_queued_review(); });
-    if (decoder_.is_valid() && !state_.is_version_1()) decode_deferred_work();
+    if (decoder_.is_valid()) decode_deferred_work();
     if (decoder_.is_valid()) check_totals();
+    if (decoder_.is_valid() && is_old_format()) complete_migration(state_);
   }
 
  private:
+  bool is_old_format() const { return format_ < format_version; }
+
   bool check(bool condition, const char* cause) {
     if (!condition) decoder_.fail(cause);
     return decoder_.is_valid();
@@ -173,38 +173,27 @@ class StateDecoder {
   bool has_account(AccountIndex account) const { return account < state_.accounts.get_count(); }
   bool has_market(MarketId market) const { return market < state_.markets.size(); }
 
-  // Of the insurance fund and of a market's budget. See repair_insurance().
-  int64_t get_max_overdraft() const { return state_.is_before_version_3() ? max_money : 0; }
-
   bool is_treasury_valid() const {
     const Treasury& treasury = state_.treasury;
     return is_within(treasury.net_deposits, max_stored_money) &&
-           is_within(treasury.insurance_fund, -get_max_overdraft(), max_stored_money) &&
-           is_within(treasury.fees, 0, max_stored_money) && is_within(treasury.bad_debt, 0, max_stored_money) &&
-           is_within(treasury.funding_remainder, 0, ppb_scale - 1);
+           is_within(treasury.insurance_fund, 0, max_stored_money) && is_within(treasury.fees, 0, max_stored_money) &&
+           is_within(treasury.bad_debt, 0, max_stored_money) && is_within(treasury.funding_remainder, 0, ppb_scale - 1);
   }
 
   void decode_ranking(DeleverageRanking& ranking) {
-    if (state_.is_version_1()) {
-      // Only the order was stored, the first to close last.
-      for (const AccountIndex account : decoder_.read<std::vector<AccountIndex>>()) {
-        ranking.heap.push_back({std::ssize(ranking.heap), account});
-      }
-      std::ranges::reverse(ranking.heap);
-      decoder_.read(ranking.time_ms);
-    } else {
-      decoder_.read(ranking);
-    }
+    decoder_.read(ranking);
     check(std::ranges::is_sorted(ranking.heap, is_ranked_before), "a deleveraging ranking is not sorted");
   }
 
   void decode_market() {
     auto market = decoder_.read<Market>();
-    for (DeleverageRanking& ranking : market.rankings.values) decode_ranking(ranking);
-    if (!state_.is_version_1()) decoder_.read(market.status.state, market.recent_marks);
-    if (!state_.is_before_version_3())
-      decoder_.read(market.daily_marks, market.has_kept_mark, market.correction_period_count, market.announced_price,
-                    market.losses_in_pause);
+    if (is_old_format()) {
+      decode_old_market_fields(decoder_, market);
+    } else {
+      for (DeleverageRanking& ranking : market.rankings.values) decode_ranking(ranking);
+      decoder_.read(market.status.state, market.recent_marks, market.daily_marks, market.has_kept_mark,
+                    market.announced_price, market.mark, market.due_funding, market.move_ticks, market.move_funding);
+    }
     for (const auto& ranges : {market.recent_marks, market.daily_marks}) {
       for (const MarkRange& range : ranges) check(range.low > 0 && range.high >= 0, "a recent mark is negative");
     }
@@ -212,10 +201,13 @@ class StateDecoder {
         state_.markets.size() < max_market_count && validate_market_parameters(market.parameters) &&
         is_within(market.announced_price, 0, max_lot_value / market.parameters.tick_lot_value) &&
         is_within(market.get_mark(), 0, max_lot_value / market.parameters.tick_lot_value) &&
-        market.status.oracle_time_ms <= state_.time_ms && is_within(market.funding_index, max_funding_index) &&
-        is_within(market.funding_drift, 0, max_money) && is_within(market.premium_sum_ppb, max_stored_money) &&
+        is_within(market.get_report(), 0, max_lot_value / market.parameters.tick_lot_value) &&
+        (market.get_report() == 0) == (market.get_mark() == 0) && is_within(market.due_funding, max_due_funding) &&
+        is_within(market.move_funding, max_due_funding) && market.status.oracle_time_ms <= state_.time_ms &&
+        is_within(market.funding_index, max_funding_index) && is_within(market.funding_drift, 0, max_money) &&
+        is_within(market.premium_sum_ppb, max_stored_money) &&
         is_within(market.premium_sample_count, 0, funding_samples_per_interval) &&
-        is_within(market.insurance_drawn, 0, market.parameters.insurance_budget.value + get_max_overdraft());
+        is_within(market.insurance_drawn, 0, market.parameters.insurance_budget.value);
     if (check(is_valid, "a market is invalid")) state_.add_market(std::move(market));
     net_sizes_.push_back(0);
   }
@@ -223,8 +215,7 @@ class StateDecoder {
   void decode_account() {
     const AccountIndex index = state_.accounts.add({});
     Account& account = state_.accounts[index];
-    decoder_.read(account.cash, account.liquidation_priority, account.is_liquidating);
-    account.used_ids.decode_from(decoder_, state_.version);
+    decoder_.read(account.cash, account.liquidation_priority, account.is_liquidating, account.used_ids);
     check(is_within(account.cash, max_stored_money), "an account's cash is out of range");
     if (account.liquidation_priority != no_level) state_.liquidation_queue.emplace(account.liquidation_priority, index);
     int previous_market = -1;
@@ -254,7 +245,7 @@ class StateDecoder {
              position.review_level == no_level && !position.is_liquidating;
     }
     const Market& market = state_.markets[position.market];
-    // A fill of negative size before version 3 can leave `cost` with either sign.
+    // A position from protocol version 1 or 2 can have a `cost` of either sign.
     return is_within(position.cost, max_notional) &&
            is_within(multiply(position.get_lots(), market.lot_value), 1, max_open_notional) &&
            is_within(position.funding_index, max_funding_index) &&
@@ -314,8 +305,7 @@ class StateDecoder {
     const auto blocked = decoder_.read<BlockedId>();
     const uint64_t previous_height = state_.blocked_id_queue.empty() ? 0 : state_.blocked_id_queue.back().height;
     const auto [entry, is_new] = state_.blocked_ids.try_emplace(blocked.key, blocked.height);
-    const bool is_renewal =
-        std::exchange(entry->second, blocked.height) < blocked.height && !state_.is_before_version_3();
+    const bool is_renewal = std::exchange(entry->second, blocked.height) < blocked.height;
     const bool is_valid = has_account(blocked.key.account) &&
                           is_within(blocked.height, previous_height, state_.height) && (is_new || is_renewal);
     if (!check(is_valid, "a blocked id is invalid")) return;
@@ -326,13 +316,14 @@ class StateDecoder {
   void decode_queued_review() {
     const auto account = decoder_.read<AccountIndex>();
     if (check(has_account(account) && !state_.accounts[account].is_in_review_queue, "the review queue is invalid")) {
-      state_.queue_review(account);
+      state_.add_to_review_queue(account);
     }
   }
 
   void decode_deferred_work() {
     decoder_.read(state_.fired_switch_heights, state_.next_removal_account, state_.interrupted_liquidation,
                   state_.ranking_equities);
+    if (!is_old_format()) decode_mark_move();
     check(!state_.interrupted_liquidation || has_account(*state_.interrupted_liquidation),
           "the interrupted liquidation names an unknown account");
     visit_order_lists(state_, [&](AccountIndex account, const Position& position, OrderList& list) {
@@ -343,6 +334,26 @@ class StateDecoder {
       if (const auto reason = decoder_.read<std::optional<CancelReason>>()) {
         mark_trigger_cancelled(state_, key.account, trigger, *reason);
       }
+    }
+  }
+
+  void decode_mark_move() {
+    MarkMove& move = state_.move;
+    decoder_.read(state_.inherited_bankruptcies, move, move.closing_queue);
+    for (const AccountIndex account : state_.inherited_bankruptcies)
+      check(has_account(account), "an inherited bankruptcy names an unknown account");
+    check(is_within(move.step_count, 0, max_lot_value) && is_within(move.step, 0, move.step_count),
+          "a move's step is out of range");
+    for (const auto& [step, account] : move.closing_queue) {
+      check(has_account(account) && is_within(step, move.step, move.step_count - 1) &&
+                move.closing_steps.emplace(account, step).second,
+            "a closing step is invalid");
+    }
+    for (const Market& market : state_.markets) {
+      if (!market.is_moving()) continue;
+      if (!check(move.is_active() && is_within(market.move_ticks, move.step_count), "a mark moves too far")) return;
+      const Wide end = market.get_mark() + market.move_ticks - multiply(market.move_ticks, move.step) / move.step_count;
+      check(is_within(end, 1, market.max_price), "a mark moves out of range");
     }
   }
 
@@ -395,6 +406,7 @@ class StateDecoder {
 
   Decoder& decoder_;
   State& state_;
+  uint16_t format_ = 0;
   std::vector<Wide> net_sizes_;
   boost::unordered_flat_set<uint64_t> trigger_sequences_;
 };
@@ -410,20 +422,19 @@ void encode_state(const State& state, const std::function<void(ByteView)>& on_pa
     on_part(bytes);
     bytes.clear();
   };
-  encoder.write(uint16_t{state.version}, state.height, state.time_ms, state.funding_sample_time_ms,
-                state.trigger_sequence, state.discovery_wait_blocks, state.treasury,
-                static_cast<uint32_t>(state.markets.size()));
-  for (const Market& market : state.markets) encode_market(encoder, state, market);
+  encoder.write(format_version, state.height, state.time_ms, state.funding_sample_time_ms, state.trigger_sequence,
+                state.is_review_behind, state.treasury, static_cast<uint32_t>(state.markets.size()));
+  for (const Market& market : state.markets) encode_market(encoder, market);
   encoder.write(state.accounts.get_count());
   for (AccountIndex index = 0; index < state.accounts.get_count(); ++index) {
-    encode_account(encoder, state, state.accounts[index]);
+    encode_account(encoder, state.accounts[index]);
     flush_if_large();
   }
   for (const Market& market : state.markets) {
     for (const Side side : both_sides) encode_book_side(encoder, state, market.id, side, flush_if_large);
   }
   encoder.write(state.triggers, state.dead_man_deadlines_ms, state.blocked_id_queue, state.review_queue);
-  if (!state.is_version_1()) encode_deferred_work(encoder, state, flush_if_large);
+  encode_deferred_work(encoder, state, flush_if_large);
   on_part(bytes);
 }
 

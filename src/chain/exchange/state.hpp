@@ -64,24 +64,50 @@ struct Treasury {
 
 // The work that the current block can still do.
 struct BlockBudget {
-  int64_t match_steps = order_match_steps_per_block;  // Refilled for triggers, and again for liquidations.
+  int64_t match_steps = order_match_steps_per_block;  // Refilled for triggers.
   int64_t account_steps = account_steps_per_block;
   int64_t fill_or_kill_steps = fill_or_kill_steps_per_block;
   int64_t trigger_steps = trigger_steps_per_block;
   int64_t bulk_cancels = bulk_cancels_per_block;
+  int64_t discovery_work = discovery_work_per_block;
+  int64_t free_reviews = 0;  // One for each account that a trade or transfer added to the review queue.
+  int64_t liquidation_steps = liquidation_match_steps_per_block;
   int64_t liquidation_work = liquidation_work_per_block;
   uint32_t skipped_order_count = 0;  // No rule reads it.
 
-  bool can_liquidate() const { return match_steps > 0 && liquidation_work > 0; }
+  bool can_liquidate() const { return liquidation_steps > 0 && liquidation_work > 0; }
+};
+
+// The move of the marks that is under way. See mark_move.hpp.
+struct MarkMove {
+  int64_t step_count = 0;  // The longest distance of a mark in ticks, and at least 1. Zero without a move.
+  int64_t step = 0;
+  TUVALO_FIELDS(step_count, step)
+
+  RankedAccountSet<std::less<>> closing_queue;  // The accounts that must close, by the step at which they do.
+  boost::unordered_flat_map<AccountIndex, int64_t> closing_steps;  // The same by account.
+  std::vector<AccountIndex> changed_accounts;  // Their closing steps are out of date. Empty between blocks.
+
+  bool is_active() const { return step_count != 0; }
+
+  // `closing_step` is `no_level` if `account` need not close.
+  void set_closing_step(AccountIndex account, int64_t closing_step) {
+    if (const auto entry = closing_steps.find(account); entry != closing_steps.end()) {
+      closing_queue.erase({entry->second, account});
+      closing_steps.erase(entry);
+    }
+    if (closing_step == no_level) return;
+    closing_steps.emplace(account, closing_step);
+    closing_queue.emplace(closing_step, account);
+  }
 };
 
 struct State {
-  protocol::ProtocolVersion version = protocol::first_protocol_version;
   uint64_t height = 0;
   uint64_t time_ms = 0;
   uint64_t funding_sample_time_ms = 0;
   uint64_t trigger_sequence = 0;
-  uint32_t discovery_wait_blocks = 0;
+  bool is_review_behind = false;  // The previous block left accounts without safe levels.
   Treasury treasury;
   std::vector<Market> markets;
   Pool<Account> accounts;
@@ -90,42 +116,29 @@ struct State {
   absl::btree_map<DeadManKey, uint64_t> dead_man_deadlines_ms;
   std::deque<BlockedId> blocked_id_queue;
   std::deque<AccountIndex> review_queue;  // Accounts whose review levels may be unsafe.
-
-  // These keep their defaults in version 1.
   absl::btree_map<DeadManKey, uint64_t> fired_switch_heights;
   // Has an entry for each account with cancelled resting or trigger orders that await removal. Oldest list first.
   absl::btree_map<AccountIndex, CancelledLists> cancelled_orders;
   AccountIndex next_removal_account = 0;
   std::optional<AccountIndex> interrupted_liquidation;
   std::vector<int64_t> ranking_equities;  // By account, or `no_level`. See get_ranking_equity().
+  MarkMove move;
+  // The accounts with a group whose equity was negative when the state left protocol version 3.
+  std::vector<AccountIndex> inherited_bankruptcies;
 
   // Derived from the above.
   std::vector<BySide<TriggerIndex>> trigger_indexes;
   absl::btree_set<std::pair<uint64_t, DeadManKey>> dead_man_queue;
   boost::unordered_flat_map<OrderKey, uint64_t, OrderKeyHash> blocked_ids;  // With the height of the last cancel.
   RankedAccountSet<std::less<>> liquidation_queue;
-  std::vector<AccountIndex> bankrupt_accounts;  // See shortfall.hpp.
 
   // Not encoded, and without effect across blocks.
-  uint64_t valuation_epoch = 1;  // Advances whenever a mark, a funding index, a parameter or a shortfall changes.
-  bool are_shortfalls_current = false;
+  uint64_t valuation_epoch = 1;  // Advances whenever anything changes that a valuation reads from a market.
   uint32_t block_count = 1;
   BlockBudget budget;
   std::vector<AccountEvent> events;
 
-  // Every rule that differs in blocks of protocol version 1 is selected by a call to this function.
-  bool is_version_1() const { return version == 1; }
-  // The same for the rules that differ in versions 1 and 2.
-  bool is_before_version_3() const { return version < 3; }
-
-  // Version 1 checks the liquidation work only between accounts.
-  bool can_continue_liquidation() const { return is_version_1() ? budget.match_steps > 0 : budget.can_liquidate(); }
-
-  // Call it when a mark, a funding index or a parameter has changed.
-  void invalidate_valuations() {
-    ++valuation_epoch;
-    are_shortfalls_current = false;
-  }
+  void invalidate_valuations() { ++valuation_epoch; }
 
   BlockWork& get_block_work(Account& account) const {
     if (account.work.block != block_count) account.work = {block_count};
@@ -146,14 +159,24 @@ struct State {
     }
   }
 
+  // Returns false if `account` is in the queue already.
+  bool add_to_review_queue(AccountIndex account) {
+    if (std::exchange(accounts[account].is_in_review_queue, true)) return false;
+    review_queue.push_back(account);
+    return true;
+  }
+
+  // Call it when a position of `account` has changed, or equity has left one of its groups.
   void queue_review(AccountIndex account) {
-    if (!std::exchange(accounts[account].is_in_review_queue, true)) review_queue.push_back(account);
+    if (add_to_review_queue(account)) ++budget.free_reviews;
+    if (move.is_active()) move.changed_accounts.push_back(account);
   }
 
   // Requires valid parameters.
   void add_market(Market market) {
     market.id = static_cast<MarketId>(markets.size());
     market.derive_values();
+    market.holds_notional = !market.is_mark_trusted(time_ms);
     markets.push_back(std::move(market));
     books.add_market();
     trigger_indexes.emplace_back();

@@ -1,5 +1,5 @@
-// Seeded random markets, marks and version 1 actions. The digests in version_1_test.cpp depend on every draw,
-// so no expression may have two draws whose order the language leaves unspecified.
+// Seeded random markets, marks and actions. A seed must give the same steps with every compiler, so no expression may
+// have two draws whose order the language leaves unspecified.
 #pragma once
 
 #include <fmt/format.h>
@@ -58,6 +58,7 @@ class StepSource {
     parameters.max_funding_rate_ppm = pick<uint32_t>({0, 500, 40'000, 40'000});
     parameters.liquidation_slice_notional = draw_money(10);
     parameters.insurance_budget = draw_money(pick({1, 10}));
+    if (draw_chance(25)) parameters.max_open_interest = draw_money(40);
     return parameters;
   }
 

@@ -7,10 +7,6 @@
 namespace tuvalo::exchange {
 namespace {
 
-bool has_steps_left(const State& state) {
-  return (state.is_version_1() ? state.budget.match_steps : state.budget.trigger_steps) > 0;
-}
-
 // Returns the number of orders fired, at most `max_count`.
 int64_t fire_market_triggers(State& state, const Market& market, int64_t max_count) {
   if (!market.is_active(state.time_ms) || market.is_matching_suspended(state.time_ms)) return 0;
@@ -18,14 +14,14 @@ int64_t fire_market_triggers(State& state, const Market& market, int64_t max_cou
   for (const Side direction : both_sides) {
     const TriggerIndex& index = state.trigger_indexes[market.id][direction];
     for (; !index.empty() && index.begin()->first.first <= get_sign(direction) * market.get_mark(); ++count) {
-      if (count == max_count || !has_steps_left(state)) return count;
+      if (count == max_count || state.budget.trigger_steps <= 0) return count;
       fire_trigger(state, index.begin()->second);
     }
   }
   return count;
 }
 
-// Whether `order` must wait for a deleveraging, because it does more than reduce a position that is under water.
+// Whether `order` must wait for its mark, because it does more than reduce a position that is under water.
 bool must_wait(const State& state, Account& account, const protocol::PlaceOrder& order) {
   if (!state.markets[order.market].is_matching_suspended(state.time_ms)) return false;
   const Position* position = account.positions.find(order.market);
@@ -37,20 +33,16 @@ bool must_wait(const State& state, Account& account, const protocol::PlaceOrder&
 
 void fire_triggers(State& state) {
   if (state.triggers.empty()) return;
-  int64_t turn_size = triggers_per_block;
-  if (!state.is_version_1()) {
-    turn_size = triggers_per_turn;
-    // Firing stops before the shared steps are closed, so an order waits for the next block instead of being cut off.
-    static_assert(trigger_steps_per_block <= shared_step_threshold);
-    state.budget.account_steps = account_steps_per_block;
-    state.budget.match_steps = order_match_steps_per_block;
-    state.budget.fill_or_kill_steps = fill_or_kill_steps_per_block;
-    state.budget.trigger_steps = trigger_steps_per_block;
-  }
+  // Firing stops before the shared steps are closed, so an order waits for the next block instead of being cut off.
+  static_assert(trigger_steps_per_block <= shared_step_threshold);
+  state.budget.account_steps = account_steps_per_block;
+  state.budget.match_steps = order_match_steps_per_block;
+  state.budget.fill_or_kill_steps = fill_or_kill_steps_per_block;
+  state.budget.trigger_steps = trigger_steps_per_block;
   int64_t triggers_left = triggers_per_block;
   for (size_t turn = state.height, idle_turns = 0; triggers_left > 0 && idle_turns < state.markets.size(); ++turn) {
-    const int64_t count =
-        fire_market_triggers(state, state.markets[turn % state.markets.size()], std::min(turn_size, triggers_left));
+    const int64_t count = fire_market_triggers(state, state.markets[turn % state.markets.size()],
+                                               std::min(triggers_per_turn, triggers_left));
     triggers_left -= count;
     idle_turns = count == 0 ? idle_turns + 1 : 0;
   }
@@ -67,14 +59,16 @@ void fire_account_triggers(State& state, AccountIndex account) {
   // The orders get the step limit of any other trigger order, and the liquidations' budget pays for what they take.
   BlockBudget& budget = state.budget;
   budget.liquidation_work -= state.accounts[account].trigger_count;
-  budget.trigger_steps = std::exchange(budget.match_steps, order_match_steps_per_block);
+  const int64_t match_steps = std::exchange(budget.match_steps, order_match_steps_per_block);
+  budget.trigger_steps = budget.liquidation_steps;
   for (const OrderKey& key : keys) {
     // An earlier order may have closed the position, which cancels the reduce-only ones.
     const auto entry = state.triggers.find(key);
     if (entry != state.triggers.end() && !must_wait(state, state.accounts[account], entry->second.order))
       fire_trigger(state, key);
   }
-  budget.match_steps = budget.trigger_steps;
+  budget.liquidation_steps = budget.trigger_steps;
+  budget.match_steps = match_steps;
 }
 
 }  // namespace tuvalo::exchange

@@ -11,9 +11,7 @@ namespace {
 constexpr uint64_t max_counter_distance = 256;
 
 // An account always has fewer runs.
-size_t get_max_run_count(protocol::ProtocolVersion version) {
-  return version < 3 ? 2 * remembered_id_runs : 3 * max_scattered_ids;
-}
+constexpr size_t max_run_count = 3 * max_scattered_ids;
 
 using RunBytes = boost::container::small_vector<uint8_t, 256>;
 
@@ -47,7 +45,7 @@ UsedIds::UsedIds(const UsedIds& other)
       insert_count_(other.insert_count_),
       series_(other.series_) {}
 
-void UsedIds::insert(protocol::ClientOrderId id, size_t remembered_count) {
+void UsedIds::insert(protocol::ClientOrderId id) {
   ++insert_count_;
   if (!buffer_ && (runs_.empty() || id - runs_.back().last + max_counter_distance <= 2 * max_counter_distance)) {
     insert_into_runs(id);
@@ -60,29 +58,13 @@ void UsedIds::insert(protocol::ClientOrderId id, size_t remembered_count) {
     buffer_->ids[buffered_count_++] = id;
     // Joining a run with uncertain ids changes statuses, which must not depend on the time of the merge.
     const bool must_merge = is_counting || get_status(id + 1) == IdStatus::uncertain;
-    // An id adds at most one run, so the limit can be reached only by the last id of a batch.
-    if (!must_merge && buffered_count_ < buffer_capacity && runs_.size() + buffered_count_ < 2 * remembered_count)
-      return;
-    merge_buffer();
+    if (must_merge || buffered_count_ == buffer_capacity) merge_buffer();
   }
-  if (runs_.size() >= 2 * remembered_count) forget_older_runs(runs_, remembered_count);
-}
-
-void UsedIds::trim_runs(size_t remembered_count) {
-  if (buffer_) merge_buffer();
-  if (runs_.size() >= 2 * remembered_count) forget_older_runs(runs_, remembered_count);
 }
 
 void UsedIds::compact_runs(IdRunLimits limits) {
   if (buffer_) merge_buffer();
   if (runs_.size() > limits.skipped_gap_count && compact_id_runs(runs_, series_, limits)) insert_marker();
-}
-
-void UsedIds::mark_earlier_losses() {
-  if (buffer_) merge_buffer();
-  uint64_t id_count = 0;
-  for (const Run& run : runs_) id_count += run.last - run.first + 1;
-  if (id_count < insert_count_) insert_marker();
 }
 
 void UsedIds::insert_marker() {
@@ -134,46 +116,38 @@ UsedIds::Runs UsedIds::compute_merged_runs() const {
   return merged;
 }
 
-void UsedIds::encode_to(Encoder& encoder, protocol::ProtocolVersion version) const {
+void UsedIds::encode_to(Encoder& encoder) const {
   const auto write_runs = [&](const Runs& runs) {
     encoder.write(insert_count_, static_cast<uint32_t>(runs.size()));
-    if (version == 1) {
-      for (const Run& run : runs) encoder.write(run);
-      return;
-    }
     RunBytes bytes;
     uint64_t previous_id = 0;
     for (const Run& run : runs) {
       append_varint(bytes, run.first - std::exchange(previous_id, run.last));
       append_varint(bytes, run.last - run.first);
       append_varint(bytes, insert_count_ - run.last_insert);
-      if (version >= 3) append_varint(bytes, run.uncertain_count);
+      append_varint(bytes, run.uncertain_count);
     }
     encoder.write_bytes({bytes.data(), bytes.size()});
     encoder.write(recent_period_, recent_counts_);
-    if (version >= 3) encoder.write(series_);
+    encoder.write(series_);
   };
   buffer_ ? write_runs(compute_merged_runs()) : write_runs(runs_);
 }
 
-void UsedIds::decode_from(Decoder& decoder, protocol::ProtocolVersion version) {
+void UsedIds::decode_from(Decoder& decoder) {
   *this = {};
   decoder.read(insert_count_);
   for (auto count = decoder.read<uint32_t>(); count > 0 && decoder.is_valid(); --count) {
-    if (version == 1) {
-      runs_.push_back(decoder.read<Run>());
-      continue;
-    }
     const uint64_t first = (runs_.empty() ? 0 : runs_.back().last) + read_varint(decoder);
     runs_.push_back({first, first + read_varint(decoder), insert_count_ - read_varint(decoder)});
-    if (version >= 3) runs_.back().uncertain_count = read_varint(decoder);
+    runs_.back().uncertain_count = read_varint(decoder);
   }
-  if (version > 1) decoder.read(recent_period_, recent_counts_);
-  if (version >= 3) decoder.read(series_);
+  decoder.read(recent_period_, recent_counts_);
+  decoder.read(series_);
   const auto is_invalid = [](const IdSeries& series) { return series.step < 2 || !series.contains(series.last); };
   if (series_.size() > (runs_.empty() ? 0 : max_id_series_count) || std::ranges::any_of(series_, is_invalid))
     decoder.fail("an account's id series are invalid");
-  if (runs_.size() >= get_max_run_count(version)) decoder.fail("an account has too many id runs");
+  if (runs_.size() >= max_run_count) decoder.fail("an account has too many id runs");
   for (size_t index = 0; index < runs_.size(); ++index) {
     const Run& run = runs_[index];
     const bool follows_previous = index == 0 || (run.first > 0 && run.first - 1 > runs_[index - 1].last);

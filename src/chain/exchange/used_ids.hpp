@@ -1,6 +1,5 @@
 // The client order ids that one account has used, in bounded memory, as runs of consecutive ids.
-// It never reports an unused id as used. Versions 1 and 2 keep only the most recently extended runs, and later versions
-// follow id_runs.hpp.
+// It never reports an unused id as used. id_runs.hpp bounds the runs.
 // Scattered ids are buffered and merged into the runs in batches. No answer and no encoding depends on when.
 #pragma once
 
@@ -17,9 +16,6 @@ enum class IdStatus : uint8_t { unused, used, uncertain };
 
 class UsedIds {
  public:
-  // A `remembered_count` that no account reaches.
-  static constexpr size_t no_limit = UINT32_MAX;
-
   UsedIds() = default;
   UsedIds(const UsedIds& other);
   UsedIds(UsedIds&& other) noexcept = default;
@@ -38,15 +34,10 @@ class UsedIds {
     return is_in_series ? IdStatus::uncertain : IdStatus::unused;
   }
   bool contains(protocol::ClientOrderId id) const { return get_status(id) != IdStatus::unused; }
-  // Requires that `id` is unused. At twice `remembered_count` runs, all but the latest `remembered_count` are
-  // forgotten.
-  void insert(protocol::ClientOrderId id, size_t remembered_count = remembered_id_runs);
-  // Applies the same limit without an insert.
-  void trim_runs(size_t remembered_count);
+  // Requires that `id` is unused.
+  void insert(protocol::ClientOrderId id);
   bool is_compaction_due() const { return insert_count_ % inserts_per_compaction == 0; }
   void compact_runs(IdRunLimits limits);
-  // Adds `forgotten_ids_marker` if versions 1 and 2 have forgotten an id.
-  void mark_earlier_losses();
   void count_insert(uint64_t period, size_t max_count) {
     const auto distance = static_cast<uint16_t>(period - std::exchange(recent_period_, static_cast<uint16_t>(period)));
     if (distance != 0) recent_counts_ = {0, distance == 1 ? recent_counts_[0] : uint16_t{0}};
@@ -74,9 +65,9 @@ class UsedIds {
     prefetch_line(&buffer_->ids[buffered_count_]);
   }
 
-  // Version 1 has 24 bytes per run. Later versions have variable-length differences, about 5 bytes for timestamps.
-  void encode_to(Encoder& encoder, protocol::ProtocolVersion version = protocol::latest_protocol_version) const;
-  void decode_from(Decoder& decoder, protocol::ProtocolVersion version = protocol::latest_protocol_version);
+  // The runs are variable-length differences, about 5 bytes each for timestamps.
+  void encode_to(Encoder& encoder) const;
+  void decode_from(Decoder& decoder);
 
  private:
   using Run = IdRun;

@@ -23,20 +23,6 @@ TEST(UsedIds, MergesIdsThatArriveOutOfOrder) {
   EXPECT_LT(encode(ids).size(), 64);
 }
 
-TEST(UsedIds, RemembersTheLatestRandomIdsInBoundedMemory) {
-  std::mt19937_64 random(1);
-  std::vector<uint64_t> history;
-  UsedIds ids;
-  for (size_t count = 1; count <= 20'000; ++count) {
-    const uint64_t id = history.emplace_back(random());
-    ASSERT_FALSE(ids.contains(id));
-    ids.insert(id);
-    ASSERT_TRUE(ids.contains(history[count - std::min(count, remembered_id_runs)]));
-  }
-  EXPECT_LT(encode(ids).size(), 50'000);
-  EXPECT_EQ(encode(decode<UsedIds>(encode(ids)).value()), encode(ids));
-}
-
 // Decoding empties the buffer, so `unbuffered` merges every id by itself.
 TEST(UsedIds, BatchedMergesEqualSingleMerges) {
   for (const uint64_t id_range : {3'000U, 12'000U, 1'000'000U}) {
@@ -65,7 +51,7 @@ TEST(UsedIds, CountersOfAnyStepAreNeverForgottenInBoundedState) {
     const uint64_t max_skip = 1 << random() % 8;
     for (uint64_t id = random() >> (24 + random() % 30); random() % 500 != 0; id += step * (1 + random() % max_skip)) {
       if (ids.contains(id)) continue;
-      ids.insert(history.emplace_back(id), UsedIds::no_limit);
+      ids.insert(history.emplace_back(id));
       if (ids.is_compaction_due()) ids.compact_runs({base_id_runs, base_scattered_ids});
     }
     ids = decode<UsedIds>(encode(ids)).value();
@@ -82,7 +68,7 @@ TEST(UsedIds, DecodingChangesNoStatus) {
   for (int step = 0; step < 3'000; ++step) {
     const uint64_t id = first_id + random() % id_count;
     if (ids.contains(id)) continue;
-    ids.insert(id, UsedIds::no_limit);
+    ids.insert(id);
     if (ids.is_compaction_due()) ids.compact_runs({base_id_runs, base_scattered_ids});
     const UsedIds decoded = decode<UsedIds>(encode(ids)).value();
     for (uint64_t other = first_id; other < first_id + id_count; ++other)

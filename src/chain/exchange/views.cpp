@@ -4,10 +4,14 @@
 #include "exchange/open_orders.hpp"
 #include "exchange/order_entry.hpp"
 #include "exchange/settings.hpp"
-#include "exchange/shortfall.hpp"
 
 namespace tuvalo::exchange {
 namespace {
+
+const Market& get_viewed_market(const State& state, MarketId id) {
+  const Market& market = state.markets[id];
+  return market.at_report ? *market.at_report : market;
+}
 
 Price estimate_liquidation_price(const Market& market, const Position& position, const Margins& group) {
   if (position.size == 0) return Price(0);
@@ -25,7 +29,7 @@ protocol::PositionView make_position_view(const Market& market, const Position& 
   return {position.market,
           Size(position.size),
           Money(std::abs(position.cost)),
-          market.status.oracle_price,
+          Price(market.get_mark()),
           saturate_money(compute_unrealized_pnl(market, position)),
           saturate_money(compute_unsettled_funding(market, position)),
           saturate_money(market.compute_initial_margin(position.get_exposure(), position.leverage)),
@@ -39,7 +43,7 @@ protocol::PositionView make_position_view(const Market& market, const Position& 
 Wide compute_equity(const State& state, const Account& account) {
   Wide equity = account.cash;
   for (const Position& position : account.positions) {
-    equity += compute_position_margins(state.markets[position.market], position).equity;
+    equity += compute_position_margins(get_viewed_market(state, position.market), position).equity;
   }
   return equity;
 }
@@ -55,18 +59,19 @@ Wide compute_balance(const Account& account) {
 
 protocol::AccountView make_account_summary(const State& state, AccountIndex account) {
   const Account& owner = state.accounts[account];
-  const Margins cross = compute_cross_margins(state, owner);
-  protocol::AccountView view{saturate_money(compute_balance(owner)),
-                             saturate_money(compute_equity(state, owner)),
-                             saturate_money(cross.equity),
-                             saturate_money(cross.initial),
-                             saturate_money(cross.maintenance),
-                             saturate_money(state.treasury.bad_debt > 0 || has_pending_bankruptcy(state)
-                                                ? 0
-                                                : compute_withdrawal_limit(state, account).amount)};
+  Margins cross{.equity = owner.cash};
+  for (const Position& position : owner.positions)
+    cross = cross + compute_cross_share(get_viewed_market(state, position.market), position);
+  protocol::AccountView view{
+      saturate_money(compute_balance(owner)),
+      saturate_money(compute_equity(state, owner)),
+      saturate_money(cross.equity),
+      saturate_money(cross.initial),
+      saturate_money(cross.maintenance),
+      saturate_money(state.treasury.bad_debt > 0 ? 0 : compute_withdrawal_limit(state, account).amount)};
   for (const Position& position : owner.positions) {
     if (!position.is_unused())
-      view.positions.push_back(make_position_view(state.markets[position.market], position, cross));
+      view.positions.push_back(make_position_view(get_viewed_market(state, position.market), position, cross));
   }
   return view;
 }

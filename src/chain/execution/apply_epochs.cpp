@@ -123,7 +123,7 @@ void begin_block(StateData& state, Effects& effects) {
   const Hashed<Block>& block = *effects.block->block;
   TUVALO_ASSERT(block.height == state.cursor.height + 1 && !block.is_epoch_tail);
   state.time_ms = std::max(state.time_ms, block.time_ms);
-  state.exchange.begin_block(block.height.value, state.time_ms, block.version);
+  state.exchange.begin_block(block.height.value, state.time_ms);
   if (block.epoch != state.cursor.epoch) start_epoch(state, block, effects);
   state.cursor.advance(block);
   enact_proposals(state, effects.public_result);

@@ -367,6 +367,7 @@ class OrderApplier final : public ActionExecutor {
 void apply_orders(StateData& state, std::span<const Deposit> deposits, OrderSequence orders, Effects& effects) {
   OrderApplier applier(state, effects);
   for (const Deposit& deposit : deposits) applier.credit_deposit(deposit);
+  state.exchange.update_marks();
   applier.apply_orders(orders);
   state.exchange.end_block();
   applier.collect_effects();

@@ -59,9 +59,7 @@ bool Model::would_allow_fill(const Leg& leg, const PlaceOrder& order, int64_t pr
   const Group group = get_group(account, market);
   const Integer old_size = get_holding(account, market).size;
   const Integer old_equity = get_equity(account, group);
-  const Integer old_usable_equity = get_usable_equity(account, group);
   const Integer old_maintenance = get_maintenance(account, group);
-  const auto old_loss = old_equity < 0 ? get_recent_loss(account, market) : std::array<Integer, 4>();
 
   Trial trial(*this, market);
   trial.save_account(account);
@@ -69,49 +67,29 @@ bool Model::would_allow_fill(const Leg& leg, const PlaceOrder& order, int64_t pr
   apply_fill(leg, market, price, size);
   const Holding& holding = get_holding(account, market);
   const Integer equity = get_equity(account, group);
-  const Integer usable_equity = get_usable_equity(account, group);
   const Integer maintenance = get_maintenance(account, group);
   if (holding.size.sign() == leg.sign) {
     if (abs(holding.size) > raise_two(40) ||
         std::max(holding.entry_notional, get_notional(account, market)) > raise_two(56))
       return false;
     const Integer cross_spare = get_usable_equity(account, Group()) - get_initial(account, Group());
-    if (const Integer unpriced = get_unpriced_notional(account); unpriced > 0 && cross_spare < unpriced) return false;
+    if (get_valuation(account).held > 0 && cross_spare < 0) return false;
     if (group) {
       const Integer needed_equity =
           old_size.sign() == leg.sign
               ? old_maintenance
               : get_value(market, listings_[market].mark - price, old_size) + round_up(leg.fee * abs(old_size), size);
-      return old_equity >= needed_equity && usable_equity >= 0 && cross_spare >= 0;
+      return old_equity >= needed_equity && get_usable_equity(account, group) >= 0 && cross_spare >= 0;
     }
   }
-  if (!group && old_equity < 0) {
-    const Integer owed = std::min(-old_equity, std::accumulate(old_loss.begin(), old_loss.end(), Integer()));
-    if ((equity - old_equity) * abs(old_size) < owed * std::min<Integer>(size, abs(old_size))) return false;
-  }
-  const auto allows_change = [&](const Integer& before, const Integer& after) {
-    return after >= get_initial(account, group) ||
-           (maintenance <= old_maintenance && after * old_maintenance >= before * maintenance);
-  };
-  return allows_change(old_equity, equity) &&
-         (old_maintenance - maintenance > std::max<Integer>(old_equity - equity, 0) ||
-          (maintenance < old_maintenance && usable_equity >= maintenance) ||
-          allows_change(old_usable_equity, usable_equity));
+  return equity >= get_initial(account, group) ||
+         (maintenance <= old_maintenance && equity * old_maintenance >= old_equity * maintenance);
 }
 
 void Model::book_fill(const Leg& leg, MarketId market, int64_t price, int64_t size) {
   const FillEvent fill = apply_fill(leg, market, price, size);
-  if (fill.realized_pnl.value < 0 && get_unpriced_notional(leg.account) > 0) {
-    for (const MarketId other : list_markets(leg.account, get_group(leg.account, market))) {
-      if (listings_[other].state == MarketState::paused)
-        listings_[other].losses_in_pause[leg.account] -= fill.realized_pnl.value;
-    }
-  }
-  if (leg.type == FillType::liquidation) {
-    move_fund(market, leg.fee);
-  } else {
-    receive_income(fees_, leg.fee);
-  }
+  (leg.type == FillType::liquidation ? fund_ : fees_) += leg.fee;
+  queue_review(leg.account);
   events.push_back({leg.account, fill});
 }
 
@@ -129,9 +107,7 @@ void Model::finish_position(AccountIndex account, MarketId market) {
   cancel_where(account, CancelReason::reduce_only,
                [&](const PlaceOrder& order) { return order.market == market && order.reduce_only; });
   traders_[account].groups_in_liquidation.erase(market);
-  const Group group = get_group(account, market);
-  const Integer balance = group ? get_holding(account, market).margin : traders_[account].cash;
-  if (balance < 0 && list_markets(account, group).empty()) write_off(account, market, -balance);
+  erase_level(account, market);
 }
 
 }  // namespace tuvalo::reference

@@ -23,7 +23,7 @@ void Model::pay_funding(AccountIndex account, MarketId market) {
   const Holding& holding = get_holding(account, market);
   const Integer owed = get_owed_funding(account, market);
   funding_dust_ += owed * billion - holding.size * (listings_[market].funding_index - holding.funding_index);
-  receive_income(fund_, funding_dust_ / billion);
+  fund_ += funding_dust_ / billion;
   funding_dust_ %= billion;
   deduct_funding(account, market);
   if (owed != 0) events.push_back({account, FundingEvent{market, to_money(-owed)}});
@@ -69,13 +69,11 @@ void Model::run_funding() {
       const Integer rate =
           std::clamp<Integer>((mean + std::clamp<Integer>(100'000 - mean, -500'000, 500'000)) / 8, -cap, cap);
       const Integer charged_rate = rate * (bug_ == Bug::funding_charges_halts ? 720 : listing.premiums.size()) / 720;
-      listing.funding_index += charged_rate * lot_value;
+      listing.due_funding += charged_rate * lot_value;
       funding_rates_ppb.emplace_back(market, static_cast<int64_t>(charged_rate));
-      invalidate_valuations();
       listing.premiums.clear();
-      has_found_bankrupt_positions_ = false;
     }
-    if (time_ms_ / 5'000 > previous_block_time_ms_ / 5'000 && is_fresh(market) &&
+    if (time_ms_ / 5'000 > previous_block_time_ms_ / 5'000 && is_fresh(market) && !is_suspended(market) &&
         listing.state != MarketState::settled) {
       const Integer lots = round_up(listing.parameters.impact_notional.value, lot_value);
       listing.premiums.push_back((get_impact_excess(market, 1, lots) - get_impact_excess(market, -1, lots)) * billion /

@@ -44,8 +44,7 @@ Valuation Model::value_holding(AccountIndex account, MarketId market) const {
   } else if (holding.size != 0) {
     valuation.profit = get_profit(account, market);
     valuation.maintenance = get_position_maintenance(account, market);
-    valuation.reserve = get_reserve(account, market);
-    if (!is_fresh(market)) valuation.unpriced_notional = get_notional(account, market);
+    valuation.held = get_held_equity(account, market);
   }
   return valuation;
 }

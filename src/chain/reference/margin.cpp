@@ -144,6 +144,7 @@ Refusal Model::act(AccountIndex account, const TransferIsolatedMargin& action) {
   holding.margin += amount;
   set_holding(account, action.market, holding);
   traders_[account].cash -= amount;
+  queue_review(account);
   return report_settings(account, action.market);
 }
 

@@ -1,4 +1,4 @@
-// Marks, market parameters and states, and final settlement.
+// Reports, market parameters and states, and final settlement.
 #include "reference/model.hpp"
 
 namespace tuvalo::reference {
@@ -14,37 +14,49 @@ bool Model::is_fresh(MarketId market) const {
 
 int64_t Model::get_band_limit(MarketId market, int sign) const {
   const Listing& listing = listings_[market];
-  const Integer limit = listing.mark + sign * (Integer(listing.mark) * listing.parameters.price_band_bps / 10'000);
+  const Integer limit = listing.report + sign * (Integer(listing.report) * listing.parameters.price_band_bps / 10'000);
   return static_cast<int64_t>(std::clamp<Integer>(limit, 1, raise_two(46) / listing.parameters.tick_lot_value));
+}
+
+bool Model::has_final_mark(MarketId market) const {
+  const Listing& listing = listings_[market];
+  return listing.state == MarketState::settled && listing.mark == listing.report && listing.move_ticks == 0 &&
+         listing.due_funding == 0;
+}
+
+int64_t Model::get_lag_tolerance(MarketId market) const {
+  return listings_[market].report * listings_[market].parameters.tiers[0].maintenance_margin_bps / 20'000;
+}
+
+bool Model::is_suspended(MarketId market) const {
+  return is_fresh(market) && std::abs(listings_[market].report - listings_[market].mark) > get_lag_tolerance(market);
 }
 
 Refusal Model::check_mark(MarketId market, int64_t price) const {
   if (price <= 0) return TradingRefusal::invalid_price;
-  if (price != listings_[market].mark && (get_value(market, price, 1) > raise_two(46) ||
-                                          get_value(market, price, listings_[market].long_lots) > raise_two(60)))
+  if (price != listings_[market].report && (get_value(market, price, 1) > raise_two(46) ||
+                                            get_value(market, price, listings_[market].long_lots) > raise_two(60)))
     return TradingRefusal::overflow;
   return std::nullopt;
 }
 
 Refusal Model::set_oracle_price(MarketId market, int64_t price) {
-  if (listings_[market].state == MarketState::settled) return TradingRefusal::market_settled;
-  if (listings_[market].state == MarketState::paused && price != listings_[market].mark)
-    return TradingRefusal::market_paused;
+  Listing& listing = listings_[market];
+  if (listing.state == MarketState::settled) return TradingRefusal::market_settled;
+  if (listing.state == MarketState::paused && price != listing.report) return TradingRefusal::market_paused;
   if (const Refusal refusal = check_mark(market, price)) return refusal;
   invalidate_valuations();
-  if (listings_[market].mark != 0) listings_[market].replaced_marks.emplace(height_, listings_[market].mark);
-  auto& daily_marks = listings_[market].daily_marks;
-  if (time_ms_ / 86'400'000 > listings_[market].mark_time_ms / 86'400'000 &&
-      listings_[market].state != MarketState::paused)
-    daily_marks[1] = std::exchange(daily_marks[0], {});
-  if (listings_[market].mark != 0 && price != listings_[market].mark) daily_marks[0].insert(listings_[market].mark);
-  if (price != listings_[market].mark) has_found_bankrupt_positions_ = false;
-  if (std::exchange(listings_[market].awaits_report, false)) {
-    listings_[market].correction_height = height_;
-    has_found_bankrupt_positions_ = false;
+  if (time_ms_ / 86'400'000 > listing.mark_time_ms / 86'400'000 && listing.state != MarketState::paused)
+    listing.daily_marks[1] = std::exchange(listing.daily_marks[0], {});
+  if (listing.report == 0) {
+    listing.mark = price;
+  } else if (price != listing.report) {
+    listing.replaced_marks.emplace(height_, listing.report);
+    listing.daily_marks[0].insert(listing.report);
   }
-  listings_[market].mark = price;
-  listings_[market].mark_time_ms = time_ms_;
+  listing.awaits_report = false;
+  listing.report = price;
+  listing.mark_time_ms = time_ms_;
   return std::nullopt;
 }
 
@@ -66,45 +78,52 @@ bool Model::set_market_state(MarketId market, MarketState state, int64_t price) 
   if (is_announced || state == old_state || state == MarketState::settled ||
       (state == MarketState::trading && old_state != MarketState::paused))
     listings_[market].announced_price = is_announced ? price : 0;
-  if (state == MarketState::paused && old_state != state && !listings_[market].awaits_report)
-    listings_[market].losses_in_pause.clear();
   if (old_state == MarketState::paused) listings_[market].awaits_report = true;
-  if (price != 0 && !is_announced && listings_[market].awaits_report) listings_[market].correction_height = height_;
-  if (state == MarketState::settled) listings_[market].awaits_report = false;
-  has_found_bankrupt_positions_ = false;
-  if (state == MarketState::settled) listings_[market].premiums.clear();
+  if (state != MarketState::settled) return true;
+  listings_[market].awaits_report = false;
+  listings_[market].premiums.clear();
+  has_settled_market_ = true;
   return true;
 }
 
 void Model::add_market(const MarketParameters& parameters) { listings_.push_back({parameters}); }
 
 void Model::update_market(MarketId market, const MarketParameters& parameters) {
-  listings_[market].parameters = parameters;
-  listings_[market].drawn = 0;
-  invalidate_valuations();
-  has_found_bankrupt_positions_ = false;
-}
-
-void Model::close_settled_market(MarketId market) {
-  const Listing& listing = listings_[market];
-  for (const OrderQueue* queue : {&listing.books[1], &listing.books[-1], &listing.triggers[1], &listing.triggers[-1]}) {
-    while (!queue->empty()) {
-      const auto [account, id] = queue->begin()->second;
-      if (!finish_trigger_cancel(account, id)) cancel_order(account, id, CancelReason::market_settled);
+  Listing& listing = listings_[market];
+  if (parameters.tiers != listing.parameters.tiers) {
+    for (const int sign : {1, -1}) {
+      for (const AccountIndex account : listing.holders[sign]) add_to_review_queue(account);
     }
   }
-  while (listing.long_lots > 0) {
-    const AccountIndex seller = *listing.holders[1].begin();
-    const AccountIndex buyer = *listing.holders[-1].begin();
-    const Integer lots = std::min(get_holding(seller, market).size, -get_holding(buyer, market).size);
-    execute_trade({seller, {}, FillType::settlement, -1, 0, 0}, {buyer, {}, FillType::settlement, 1, 0, 0}, market,
-                  listing.mark, static_cast<int64_t>(lots));
-  }
+  listing.parameters = parameters;
+  invalidate_valuations();
 }
 
-bool Model::is_corrected(MarketId market) const {
-  const auto height = listings_[market].correction_height;
-  return height && *height / 64 + 1 >= height_ / 64;
+// Cancels one order or trades one pair. Returns false if neither is left.
+bool Model::run_settlement_step(MarketId market) {
+  const Listing& listing = listings_[market];
+  for (const OrderQueue* queue : {&listing.books[1], &listing.books[-1], &listing.triggers[1], &listing.triggers[-1]}) {
+    if (queue->empty()) continue;
+    const auto [account, id] = queue->begin()->second;
+    if (!finish_trigger_cancel(account, id)) cancel_order(account, id, CancelReason::market_settled);
+    return true;
+  }
+  if (listing.long_lots == 0) return false;
+  const AccountIndex seller = *listing.holders[1].begin();
+  const AccountIndex buyer = *listing.holders[-1].begin();
+  for (const AccountIndex account : {seller, buyer}) charge_valuation(account);
+  const Integer lots = std::min(get_holding(seller, market).size, -get_holding(buyer, market).size);
+  execute_trade({seller, {}, FillType::settlement, -1, 0, 0}, {buyer, {}, FillType::settlement, 1, 0, 0}, market,
+                listing.mark, static_cast<int64_t>(lots));
+  return true;
+}
+
+void Model::close_settled_markets() {
+  work_.steps = std::max<int64_t>(work_.steps, 1'024);
+  work_.liquidation = std::max<int64_t>(work_.liquidation, 7'500);
+  for (size_t market = 0; market < listings_.size(); ++market) {
+    while (has_final_mark(market) && can_liquidate() && run_settlement_step(market)) --work_.steps;
+  }
 }
 
 }  // namespace tuvalo::reference

@@ -22,16 +22,13 @@ Leg Model::make_maker_leg(const OpenOrder& resting, int64_t size) const {
           order.size.value - size};
 }
 
-// `bankruptcy_price` is present for a liquidation. Changes nothing.
-Step Model::plan_step(AccountIndex account, const PlaceOrder& order, const OpenOrder& resting,
-                      std::optional<int64_t> bankruptcy_price) {
+// A liquidation's `order` is limited at the bankruptcy price. Changes nothing.
+Step Model::plan_step(AccountIndex account, const PlaceOrder& order, const OpenOrder& resting, bool is_liquidation) {
   const MarketId market = order.market;
   const int sign = to_sign(order.side);
   const int64_t price = resting.order.price.value;
   Integer lots = std::min(order.size, resting.order.size).value;
   if (order.reduce_only) lots = std::min(lots, -sign * get_holding(account, market).size);
-  const Integer surplus = bankruptcy_price ? get_value(market, sign * (*bankruptcy_price - price), 1) : 0;
-  if (surplus < 0) lots = std::min(lots, get_available_fund(market) / -surplus);
   if (lots <= 0) return {.taker_reason = CancelReason::reduce_only};
   if (has_switch_expired(resting.owner, resting.order)) return {.maker_reason = CancelReason::dead_man_switch};
   if (resting.owner == account) return {.maker_reason = CancelReason::self_trade};
@@ -40,6 +37,14 @@ Step Model::plan_step(AccountIndex account, const PlaceOrder& order, const OpenO
   if (lots <= 0) return {.maker_reason = CancelReason::reduce_only};
   if (!is_fresh(market)) lots = std::min(lots, closable_lots);
   if (lots <= 0) return {.maker_reason = CancelReason::stale_oracle};
+  const Integer closed_lots =
+      std::max<Integer>(closable_lots, 0) + std::max<Integer>(-sign * get_holding(account, market).size, 0);
+  const Listing& listing = listings_[market];
+  const int64_t cap = listing.parameters.max_open_interest.value;
+  const bool is_capped =
+      cap != 0 && lots > closed_lots && get_value(market, listing.mark, listing.long_lots + lots - closed_lots) > cap;
+  if (is_capped) lots = closed_lots;
+  if (lots == 0) return {.taker_reason = CancelReason::open_interest_cap};
 
   const auto size = static_cast<int64_t>(lots);
   const Leg maker = make_maker_leg(resting, size);
@@ -49,20 +54,21 @@ Step Model::plan_step(AccountIndex account, const PlaceOrder& order, const OpenO
             sign,
             get_fee(market, price, size, listings_[market].parameters.taker_fee_ppm),
             order.size.value - size};
-  if (bankruptcy_price)
-    taker = {
-        account,        {}, FillType::liquidation, sign, std::min(get_fee(market, price, size, 10'000), surplus * size),
-        taker.remaining};
+  if (is_liquidation) {
+    const Integer surplus = get_value(market, sign * (order.price.value - price), size);
+    taker = {account,        {}, FillType::liquidation, sign, std::min(get_fee(market, price, size, 10'000), surplus),
+             taker.remaining};
+  }
   if (bug_ != Bug::no_maker_margin_check && !would_allow_fill(maker, resting.order, price, size))
     return {.maker_reason = CancelReason::insufficient_margin};
-  if (!bankruptcy_price && !would_allow_fill(taker, order, price, size))
+  if (!is_liquidation && !would_allow_fill(taker, order, price, size))
     return {.taker_reason = CancelReason::insufficient_margin};
-  return {.maker = maker, .taker = taker, .size = size};
+  return {.maker = maker, .taker = taker, .size = size, .is_capped = is_capped};
 }
 
 // Lowers `order.size` by what trades. Returns why the rest must not rest.
-std::optional<CancelReason> Model::match(AccountIndex account, PlaceOrder& order,
-                                         std::optional<int64_t> bankruptcy_price, int64_t& steps_left) {
+std::optional<CancelReason> Model::match(AccountIndex account, PlaceOrder& order, bool is_liquidation,
+                                         int64_t& steps_left) {
   while (order.size.value > 0) {
     if (order.reduce_only && get_holding(account, order.market).size == 0) return CancelReason::reduce_only;
     const OpenOrder* best = find_best(order.market, to_sign(order.side), order.price.value);
@@ -70,7 +76,8 @@ std::optional<CancelReason> Model::match(AccountIndex account, PlaceOrder& order
     if (steps_left <= 0) return CancelReason::match_limit;
     --steps_left;
     const OpenOrder resting = *best;
-    const Step step = plan_step(account, order, resting, bankruptcy_price);
+    if (is_liquidation) charge_valuation(resting.owner);
+    const Step step = plan_step(account, order, resting, is_liquidation);
     if (step.taker_reason) return step.taker_reason;
     if (step.maker_reason) {
       cancel_order(resting.owner, resting.order.client_order_id, *step.maker_reason);
@@ -92,13 +99,14 @@ std::pair<bool, int64_t> Model::simulate_match(AccountIndex account, PlaceOrder 
   for (const auto& [priority, key] : listings_[order.market].books[-sign]) {
     if (order.size.value == 0 || priority.first > sign * order.price.value || ++step_count > step_limit) break;
     const OpenOrder& resting = *find_order(key.first, key.second);
-    const Step step = plan_step(account, order, resting, std::nullopt);
+    const Step step = plan_step(account, order, resting, /*is_liquidation=*/false);
     if (step.taker_reason) break;
     trial.save_account(resting.owner);
     add_open_lots(resting.owner, resting.order, step.maker_reason ? -resting.order.size.value : -step.size);
     if (step.maker_reason) continue;
     for (const Leg& leg : {step.maker, step.taker}) apply_fill(leg, order.market, resting.order.price.value, step.size);
     order.size.value -= step.size;
+    if (step.is_capped) break;
   }
   return {order.size.value == 0, step_count};
 }

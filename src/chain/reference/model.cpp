@@ -13,31 +13,28 @@ Model::Model(const std::vector<MarketParameters>& markets, uint32_t account_coun
 void Model::begin_block(uint64_t height, uint64_t time_ms) {
   height_ = height;
   time_ms_ = time_ms;
-  has_found_bankrupt_positions_ = false;
   ++block_count_;
   steps_ = {};
+  work_ = {};
   bulk_cancels_left_ = 8'192;
   invalidate_valuations();
   erase_empty_holdings();
   expire_recent_marks();
+  expire_rankings();
   expire_blocked_ids();
   fire_switches();
 }
 
 void Model::end_block() {
-  find_bankrupt_positions();
   run_funding();
-  find_bankrupt_positions();
+  update_marks();
   run_triggers();
-  run_liquidations();
-  for (size_t market = 0; market < listings_.size(); ++market) {
-    if (listings_[market].state == MarketState::settled) close_settled_market(market);
-  }
-  if (std::ranges::any_of(listings_, [](const Listing& listing) { return !listing.bankrupt_positions.empty(); })) {
-    has_found_bankrupt_positions_ = false;
-    find_bankrupt_positions();
-    run_triggers();
-  }
+  check_changed_accounts();
+  is_review_behind_ = move_.step_count > 0 || !review_accounts();
+  bool are_marks_current = true;
+  for (size_t market = 0; market < listings_.size(); ++market) are_marks_current &= !is_suspended(market);
+  if (!is_review_behind_ && are_marks_current) run_liquidations();
+  if (move_.step_count == 0) close_settled_markets();
   finish_deferred_cancels();
   trim_unbacked_state();
   previous_block_time_ms_ = time_ms_;
@@ -45,7 +42,6 @@ void Model::end_block() {
 
 Refusal Model::apply(AccountIndex account, const TradingAction& action) {
   if (account >= traders_.size()) return TradingRefusal::unknown_account;
-  find_bankrupt_positions();
   const auto market =
       std::visit([](const auto& alternative) { return std::optional<MarketId>(alternative.market); }, action);
   if (market && *market >= listings_.size()) return TradingRefusal::unknown_market;
@@ -61,7 +57,7 @@ Refusal Model::deposit(std::optional<AccountIndex> account, int64_t amount) {
     traders_[*account].cash += amount;
     events.push_back({*account, DepositEvent{Money(amount)}});
   } else {
-    receive_income(fund_, amount);
+    fund_ += amount;
   }
   return std::nullopt;
 }
@@ -74,13 +70,10 @@ void Model::take_collected_fees() {
 
 Refusal Model::withdraw(AccountIndex account, int64_t amount) {
   if (amount <= 0) return TradingRefusal::invalid_amount;
-  if (bad_debt_ > 0) return TradingRefusal::withdrawals_gated;
-  find_bankrupt_positions();
-  if (has_pending_bankruptcy()) return TradingRefusal::liquidation_pending;
   if (const Refusal refusal = check_removal(account, Group(), amount)) return refusal;
-  if (amount > net_deposits_) return TradingRefusal::withdrawals_gated;
   net_deposits_ -= amount;
   traders_[account].cash -= amount;
+  queue_review(account);
   events.push_back({account, WithdrawalEvent{Money(-amount)}});
   return std::nullopt;
 }

@@ -2,7 +2,8 @@
 // engine with it, so it shares no logic with the engine, and computes in unbounded integers. Each topic has its own
 // source file.
 //
-// It lacks the bounds on the chain-wide tables of orders, and remembers every client order id.
+// It lacks the bounds on the chain-wide tables of orders, and remembers every client order id. It starts from genesis,
+// so no equity in it is ever negative, and it has no bad debt.
 #pragma once
 
 #include <algorithm>
@@ -23,6 +24,7 @@ class Model {
   void update_market(MarketId market, const protocol::MarketParameters& parameters);
   bool set_market_state(MarketId market, protocol::MarketState state, int64_t price);
   Refusal set_oracle_price(MarketId market, int64_t price);
+  void update_marks();
   Refusal deposit(std::optional<AccountIndex> account, int64_t amount);
   Refusal withdraw(AccountIndex account, int64_t amount);
   void take_collected_fees();
@@ -37,8 +39,9 @@ class Model {
   size_t get_market_count() const { return listings_.size(); }
   // Whether a group with a fresh mark is so far below its margin that deleveraging must close what the book does not.
   bool is_due_for_backstop(AccountIndex account) const;
+  // Without the fractions of funding that is still unsettled.
+  Integer get_fund() const { return fund_; }
   Integer get_fees() const { return fees_; }
-  Integer get_bad_debt() const { return bad_debt_; }
 
   // Outputs, which the caller clears.
   std::vector<AccountEvent> events;
@@ -67,6 +70,7 @@ class Model {
   void erase_empty_holdings();
   Valuation value_holding(AccountIndex account, MarketId market) const;
   const Valuation& get_valuation(AccountIndex account) const;
+  int64_t count_positions(AccountIndex account) const { return get_valuation(account).position_count; }
   // Call it after any change of the time or of a listing that value_holding() reads.
   void invalidate_valuations() { ++valuation_epoch_; }
 
@@ -106,11 +110,9 @@ class Model {
 
   // matching.cpp
   const OpenOrder* find_best(MarketId market, int sign, int64_t limit) const;
-  Step plan_step(AccountIndex account, const PlaceOrder& order, const OpenOrder& resting,
-                 std::optional<int64_t> bankruptcy_price);
+  Step plan_step(AccountIndex account, const PlaceOrder& order, const OpenOrder& resting, bool is_liquidation);
   Leg make_maker_leg(const OpenOrder& resting, int64_t size) const;
-  std::optional<CancelReason> match(AccountIndex account, PlaceOrder& order, std::optional<int64_t> bankruptcy_price,
-                                    int64_t& steps_left);
+  std::optional<CancelReason> match(AccountIndex account, PlaceOrder& order, bool is_liquidation, int64_t& steps_left);
   std::pair<bool, int64_t> simulate_match(AccountIndex account, PlaceOrder order, int64_t step_limit);
   Refusal check_fill_or_kill(AccountIndex account, const PlaceOrder& order);
 
@@ -146,47 +148,56 @@ class Model {
   int64_t get_band_limit(MarketId market, int sign) const;
   Refusal check_mark(MarketId market, int64_t price) const;
   void expire_recent_marks();
-  void close_settled_market(MarketId market);
-  bool is_corrected(MarketId market) const;
+  bool is_trusted(MarketId market) const { return is_fresh(market) && !listings_[market].awaits_report; }
+  bool has_final_mark(MarketId market) const;
+  int64_t get_lag_tolerance(MarketId market) const;
+  bool is_suspended(MarketId market) const;
+  bool run_settlement_step(MarketId market);
+  void close_settled_markets();
+
+  // moves.cpp
+  int64_t get_mark_at_step(MarketId market, int64_t step) const;
+  std::optional<int64_t> find_closing_step(AccountIndex account, Group group) const;
+  void check_account(AccountIndex account);
+  int64_t check_changed_accounts();
+  void start_move();
+  int64_t find_last_step() const;
+  void advance_marks(int64_t step);
+  bool continue_move();
+
+  // reviews.cpp
+  bool add_to_review_queue(AccountIndex account);
+  void queue_review(AccountIndex account);
+  void erase_level(AccountIndex account, MarketId market);
+  bool discover_accounts();
+  void set_levels(AccountIndex account, Group group, const std::vector<MarketId>& markets);
+  void review_account(AccountIndex account);
+  bool review_accounts();
 
   // liquidation.cpp
   Integer get_required_equity(AccountIndex account, Group group) const;
-  std::array<Integer, 4> get_recent_loss(AccountIndex account, MarketId market) const;
-  Integer get_deficit_share(AccountIndex account, MarketId market) const;
-  int64_t get_bankruptcy_price(AccountIndex account, MarketId market) const;
+  bool is_under_water(AccountIndex account, Group group) const;
   bool needs_backstop(AccountIndex account, Group group) const;
-  void sell_slices(AccountIndex account, MarketId market);
-  void liquidate(AccountIndex account, Group group);
-  void queue_liquidation(AccountIndex account);
+  int64_t get_bankruptcy_price(AccountIndex account, MarketId market) const;
+  bool can_liquidate() const { return work_.steps > 0 && work_.liquidation > 0; }
+  void charge_valuation(AccountIndex account);
+  void sell_slices(AccountIndex account, MarketId market, Turn turn);
+  void liquidate(AccountIndex account, Group group, Turn turn);
+  void run_turn(AccountIndex account, Turn turn, const std::function<bool(Group)>& is_selected);
   void run_liquidations();
 
   // deleveraging.cpp
-  void rank(MarketId market, int sign);
-  bool close_down_ranking(AccountIndex account, MarketId market, int64_t base_price, int64_t& covered_ticks,
-                          const Integer& recent_ticks, bool uses_hedges = false);
+  Integer get_ranking_equity(AccountIndex account, MarketId market);
+  void rank_holders(MarketId market, int sign);
+  void expire_rankings();
   void deleverage(AccountIndex account, MarketId market);
 
-  // insurance.cpp
-  Integer get_available_fund(MarketId market) const;
-  void receive_income(Integer& balance, const Integer& amount);
-  void move_fund(MarketId market, const Integer& amount);
-  void write_off(AccountIndex account, MarketId market, const Integer& amount);
-  void write_off_unexplained(AccountIndex account, MarketId market, const Integer& older_loss);
-
-  // reserves.cpp
-  Integer get_daily_gain(AccountIndex account, MarketId market) const;
-  Integer get_deficit_reserve(AccountIndex account, MarketId market) const;
-  Integer get_reserve(AccountIndex account, MarketId market) const;
+  // withdrawals.cpp
+  Integer get_held_equity(AccountIndex account, MarketId market) const;
   Integer get_usable_equity(AccountIndex account, Group group) const;
-  Integer get_unpriced_notional(AccountIndex account) const;
+  TradingRefusal get_held_refusal(AccountIndex account) const;
   std::pair<Integer, TradingRefusal> get_free_equity(AccountIndex account, Group group) const;
   Refusal check_removal(AccountIndex account, Group group, const Integer& amount) const;
-  void find_bankrupt_positions();
-  Integer get_recoverable_loss(AccountIndex account, MarketId market) const;
-  void add_hedges();
-  bool is_suspended(MarketId market) const;
-  bool has_pending_bankruptcy() const;
-  bool has_deficit(MarketId market) const;
 
   // funding.cpp
   Integer get_owed_funding(AccountIndex account, MarketId market) const;
@@ -197,7 +208,7 @@ class Model {
 
   // triggers.cpp
   Refusal add_trigger(AccountIndex account, const PlaceOrder& order);
-  bool is_due(const PlaceOrder& order) const;
+  bool is_due(const PlaceOrder& order, int64_t price) const;
   void fire_trigger(AccountIndex account, ClientOrderId id);
   int64_t fire_market_triggers(MarketId market, int64_t max_count);
   void run_triggers();
@@ -227,8 +238,14 @@ class Model {
   void trim_unbacked_state();
 
   Bug bug_;
-  bool has_found_bankrupt_positions_ = false;  // At the current marks, in this block.
-  std::map<AccountIndex, Integer> liquidation_priorities_;
+  Move move_;
+  RiskWork work_;
+  std::deque<AccountIndex> review_queue_;
+  bool is_review_behind_ = false;
+  std::set<std::pair<int64_t, AccountIndex>> liquidation_queue_;
+  std::optional<AccountIndex> interrupted_account_;
+  std::map<AccountIndex, Integer> ranking_equities_;
+  bool has_settled_market_ = false;
   uint64_t block_count_ = 0;
   uint64_t height_ = 0;
   uint64_t time_ms_ = 0;
@@ -244,7 +261,7 @@ class Model {
   StepCounts steps_;                                                                    // In this phase of the block.
   std::set<std::tuple<uint64_t, AccountIndex, std::optional<MarketId>>> switch_queue_;  // By deadline.
   std::deque<std::tuple<uint64_t, AccountIndex, ClientOrderId>> blocked_id_queue_;      // By height.
-  Integer net_deposits_, fund_, fees_, bad_debt_, funding_dust_;
+  Integer net_deposits_, fund_, fees_, funding_dust_;
 };
 
 }  // namespace tuvalo::reference

@@ -73,9 +73,9 @@ Refusal Model::check_margin(AccountIndex account, const PlaceOrder& order) const
   if (bug_ == Bug::no_instant_loss) loss = 0;
   const Integer fee = round_up(notional * listing.parameters.taker_fee_ppm, 1'000'000);
   const Integer initial = get_initial(account, Group()) - old_initial + get_initial(account, market, exposure);
-  const Integer spare = get_usable_equity(account, Group()) - loss - fee - initial;
+  const Integer spare = get_equity(account, Group()) - loss - fee - initial;
   if (spare < 0) return TradingRefusal::insufficient_margin;
-  return spare < get_unpriced_notional(account) ? TradingRefusal::stale_oracle : Refusal();
+  return spare < get_valuation(account).held ? get_held_refusal(account) : Refusal();
 }
 
 PlaceOrder Model::to_limit_order(const PlaceOrder& order) const {
@@ -107,7 +107,7 @@ void Model::enter(AccountIndex account, PlaceOrder order, int64_t filled) {
   const int64_t size = order.size.value;
   const int64_t step_limit = get_step_limit(account, /*is_check=*/false);
   int64_t steps_left = step_limit;
-  std::optional<CancelReason> reason = match(account, order, std::nullopt, steps_left);
+  std::optional<CancelReason> reason = match(account, order, /*is_liquidation=*/false, steps_left);
   charge_steps(account, step_limit - steps_left, /*is_check=*/false);
   if (order.size.value == 0) return;
   if (!reason && !can_rest(order)) reason = CancelReason::immediate_or_cancel;

@@ -25,7 +25,7 @@ using Group = std::optional<MarketId>;
 // A fault planted on purpose, to show that the comparison would notice one.
 TUVALO_NAMED_ENUM(Bug, none, newest_order_first, larger_modify_keeps_priority, fee_rounds_down, no_instant_loss,
                   no_maker_margin_check, no_reduce_only_cap, no_tier_deduction, funding_charges_halts,
-                  best_account_liquidated_first, no_insurance_budget, deleverage_below_zero, no_id_blocking)
+                  best_account_liquidated_first, closes_one_step_late, deleverage_at_mark, no_id_blocking)
 
 struct AccountEvent {
   AccountIndex account = 0;
@@ -58,14 +58,13 @@ struct Holding {
 
 // What one holding adds to its account, or the sum over an account's holdings.
 struct Valuation {
-  Integer profit, initial, maintenance, reserve, unpriced_notional;  // Of the cross group.
+  Integer profit, initial, maintenance, held;  // Of the cross group.
   Integer isolated_margin, isolated_collateral;
   int64_t position_count = 0;
 
   void add_valuation(const Valuation& other, int sign) {
-    for (const auto field :
-         {&Valuation::profit, &Valuation::initial, &Valuation::maintenance, &Valuation::reserve,
-          &Valuation::unpriced_notional, &Valuation::isolated_margin, &Valuation::isolated_collateral})
+    for (const auto field : {&Valuation::profit, &Valuation::initial, &Valuation::maintenance, &Valuation::held,
+                             &Valuation::isolated_margin, &Valuation::isolated_collateral})
       this->*field += sign * (other.*field);
     position_count += sign * other.position_count;
   }
@@ -94,6 +93,10 @@ struct Trader {
   std::map<std::optional<MarketId>, uint64_t> dead_man_deadlines_ms;
   std::map<std::optional<MarketId>, uint64_t> switch_fired_at_height;
   std::set<Group> groups_in_liquidation;
+  std::map<MarketId, int64_t> levels;
+  bool is_in_review_queue = false;
+  int64_t priority = 0;          // Its key, if it is in the liquidation queue.
+  uint64_t valuation_block = 0;  // The last block that it cost work in as a counterparty.
 
   absl::btree_map<ClientOrderId, ClientOrderId> used_id_runs;  // From the first id of a run to its last.
   std::map<ClientOrderId, uint64_t> blocked_at_height;
@@ -116,25 +119,50 @@ struct StepCounts {
   int64_t total = 0;
 };
 
+// What a block has left for finding and closing the groups at risk.
+struct RiskWork {
+  int64_t discovery = 150'000;
+  int64_t free_reviews = 0;
+  int64_t liquidation = 30'000;
+  int64_t steps = 4'096;
+};
+
+// A closing turn ends all of a group's positions. The others stop at its maintenance margin.
+enum class Turn : uint8_t { first, resumed, closing };
+
+struct Move {
+  int64_t step_count = 0;  // Zero without a move.
+  int64_t step = 0;
+  std::map<AccountIndex, int64_t> closing_steps;
+  std::set<std::pair<int64_t, AccountIndex>> closing_queue;
+  std::set<AccountIndex> changed_accounts;
+};
+
+struct Ranking {
+  std::set<std::tuple<bool, Integer, AccountIndex>> keys;  // The first closes first.
+  std::optional<AccountIndex> next_holder;                 // Present while it is unfinished.
+  uint64_t time_ms = 0;
+};
+
 struct Listing {
   protocol::MarketParameters parameters;
   BySign<OrderQueue> books, triggers;
   BySign<std::set<AccountIndex>> holders;
   Integer long_lots;
+  int64_t report = 0;
   int64_t mark = 0;
+  int64_t move_start = 0;
+  int64_t move_ticks = 0;
   uint64_t mark_time_ms = 0;
   protocol::MarketState state = protocol::MarketState::trading;
   std::multimap<uint64_t, int64_t> replaced_marks;  // By the height that replaced them.
   std::array<std::set<int64_t>, 2> daily_marks;
-  Integer funding_index, drawn;
+  Integer funding_index, due_funding, move_funding, funding_drift;
   std::vector<Integer> premiums;
-  std::optional<uint64_t> correction_height;  // Of the first report after a pause.
-  bool awaits_report = false;                 // Since the end of a pause.
-  bool reserves_profit = false;
+  bool awaits_report = false;  // Since the end of a pause.
   int64_t announced_price = 0;
-  std::map<AccountIndex, Integer> losses_in_pause;
-  std::multimap<int, std::pair<Integer, Integer>> bankrupt_positions;      // Lots and deficit per lot, by their sign.
-  std::map<int, std::pair<uint64_t, std::vector<AccountIndex>>> rankings;  // By the sign of the positions.
+  BySign<std::set<std::pair<int64_t, AccountIndex>, std::greater<>>> levels;
+  BySign<Ranking> rankings;
 };
 
 struct Leg {
@@ -151,6 +179,7 @@ struct Step {
   std::optional<CancelReason> maker_reason, taker_reason;
   Leg maker, taker;
   int64_t size = 0;
+  bool is_capped = false;  // The cap on open interest lowered `size`.
 };
 
 inline int to_sign(protocol::Side side) { return side == protocol::Side::buy ? 1 : -1; }

@@ -13,7 +13,7 @@ Refusal Model::add_trigger(AccountIndex account, const PlaceOrder& order) {
   if (!can_add_entry(account, count_orders(account, true))) return TradingRefusal::insufficient_collateral;
   if (const Refusal refusal = check_market(account, order)) return refusal;
   const auto would_wait = [&](int64_t mark) { return get_direction(order) * (mark - order.trigger_price.value) < 0; };
-  bool is_plausible = would_wait(listings_[order.market].mark);
+  bool is_plausible = would_wait(listings_[order.market].report);
   for (const auto& [height, mark] : listings_[order.market].replaced_marks) is_plausible |= would_wait(mark);
   if (!is_plausible) return TradingRefusal::would_trigger_immediately;
   const bool protects_position = order.reduce_only && get_holding(account, order.market).size != 0;
@@ -23,10 +23,10 @@ Refusal Model::add_trigger(AccountIndex account, const PlaceOrder& order) {
   return std::nullopt;
 }
 
-bool Model::is_due(const PlaceOrder& order) const {
+bool Model::is_due(const PlaceOrder& order, int64_t price) const {
   return order.trigger != TriggerType::none && is_fresh(order.market) &&
          listings_[order.market].state != MarketState::settled &&
-         get_direction(order) * (listings_[order.market].mark - order.trigger_price.value) >= 0;
+         get_direction(order) * (price - order.trigger_price.value) >= 0;
 }
 
 void Model::fire_trigger(AccountIndex account, ClientOrderId id) {
@@ -76,21 +76,23 @@ void Model::run_triggers() {
 void Model::run_account_triggers(AccountIndex account) {
   std::vector<PlaceOrder> due;
   for (const auto& [id, open] : traders_[account].triggers) {
-    if (is_due(open.order)) due.push_back(open.order);
+    if (is_due(open.order, listings_[open.order.market].mark)) due.push_back(open.order);
   }
+  work_.liquidation -= count_orders(account, true);
+  const StepCounts old_steps = steps_;
   steps_.shared = 0;
   for (const PlaceOrder& order : due) {
-    // An earlier order may have closed the position, which cancels the reduce-only ones.
-    if (find_order(account, order.client_order_id) == nullptr) {
-      finish_trigger_cancel(account, order.client_order_id);
-      continue;
-    }
     const Group group = get_group(account, order.market);
     const Integer opposing = -to_sign(order.side) * get_holding(account, order.market).size;
     const bool only_reduces = opposing > 0 && (order.reduce_only || order.size.value <= opposing);
-    if (!is_suspended(order.market) || (only_reduces && get_equity(account, group) < get_maintenance(account, group)))
+    if (is_suspended(order.market) && !(only_reduces && get_equity(account, group) < get_maintenance(account, group)))
+      continue;
+    // An earlier order may have closed the position, which cancels the reduce-only ones.
+    if (!finish_trigger_cancel(account, order.client_order_id) && find_order(account, order.client_order_id) != nullptr)
       fire_trigger(account, order.client_order_id);
   }
+  work_.steps -= steps_.total - old_steps.total;
+  steps_.shared = old_steps.shared;
 }
 
 }  // namespace tuvalo::reference

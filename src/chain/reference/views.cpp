@@ -23,7 +23,7 @@ AccountView Model::get_view(AccountIndex account) const {
                    to_money(get_equity(account, Group())),
                    to_money(get_initial(account, Group())),
                    to_money(get_maintenance(account, Group())),
-                   to_money(bad_debt_ > 0 || has_pending_bankruptcy() ? 0 : get_free_equity(account, Group()).first)};
+                   to_money(get_free_equity(account, Group()).first)};
   for (const auto* orders : {&traders_[account].resting_orders, &traders_[account].triggers}) {
     for (const auto& [id, open] : *orders) view.open_orders.push_back({open.order, Size(open.filled)});
   }

@@ -159,6 +159,7 @@ Objection BlockReplayer::replay_block(const PublishedResult& result, std::span<c
   model_.begin_block(result.get_height(), result.block.time_ms);
   if (Objection objection = apply_public_result(result.public_result)) return objection;
   if (Objection objection = apply_deposits(updates)) return objection;
+  model_.update_marks();
   collect_events();
   for (const ExecutedOrder& order : orders) apply_order(order, result.block.time_ms);
   model_.end_block();

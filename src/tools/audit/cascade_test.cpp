@@ -35,8 +35,9 @@ class CascadeChain : public ExchangeChain {
 
   void run_random_blocks(int block_count) {
     for (int block = 0; block < block_count; ++block) {
+      // As on the chain, a block's changes of state precede its prices.
+      if (result_.public_result.oracle_prices.empty() && draw(0, 5) == 0) change_market_state();
       if (draw(0, 3) == 0) move_prices(94, 104);
-      if (draw(0, 5) == 0) change_market_state();
       for (int64_t count = draw(0, 2'000); count > 0; --count) apply_random_action();
       advance_block();
     }

@@ -68,6 +68,7 @@ class ExchangeChain {
   }
 
   void apply_order(TraderIndex trader, const AccountOperation& operation) {
+    update_marks();
     const auto position = static_cast<uint32_t>(orders_.size());
     const ExecutedOrder& record = orders_.emplace_back(ExecutedOrder{position, trader, {}, UINT64_MAX, operation});
     AccountUpdate& update = updates_[trader];
@@ -98,7 +99,15 @@ class ExchangeChain {
     apply_order(buyer, make_order(size, 10'000, market));
   }
 
+  // As on the chain, it runs once in a block, before the first order.
+  void update_marks() {
+    if (!orders_.empty()) return;
+    exchange_.update_marks();
+    collect_events();
+  }
+
   void end_block() {
+    update_marks();
     exchange_.end_block();
     collect_events();
     for (size_t market = 0; market < funding_times_ms_.size(); ++market) {

@@ -148,18 +148,18 @@ TEST_P(PlantedTrade, IsolatedLossThatTheCrossBalancePays) {
   }
   execute_trade(0, 1, 1'000);
   advance_block();
-  set_price(9'000);
+  set_price(9'600);
   apply_order(0, CancelAll{});
   end_block();
   expect_violation_if_planted("for trader 0, expected event 0 to be 5:(0 ");
 }
 
-TEST_P(PlantedTrade, DeleveragingForWhichTheFundShouldPay) {
-  if (is_planted()) result_.public_result.insurance_deposit.value *= 2;
+TEST_P(PlantedTrade, DeleveragingForWhichTheFundPays) {
   execute_trade(0, 1, 9'000);
   advance_block();
   set_price(8'000);
   end_block();
+  if (is_planted()) std::get<FillEvent>(updates_[0].events.at(1)).fee = Money(-one_usd);
   expect_violation_if_planted("for trader 0, expected event 1");
 }
 

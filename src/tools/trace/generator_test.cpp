@@ -132,14 +132,10 @@ TEST(Generator, CascadeLiquidatesAndDeleveragesAtEverySize) {
 
 // Pins the generator and the rules across compilers and hosts. A change of either changes the hash on purpose.
 TEST(Generator, CascadeHasTheSameStateHashEverywhere) {
-  const auto compute_state_hash = [](protocol::ProtocolVersion version) {
-    const auto source = make_workload({Profile::cascade, 2'000, 20, 1, 10'000'000, {{0, 10'000}}}).value();
-    const ReplayReport report = replay_source(*source, {}, version).value();
-    EXPECT_GE(report.refusal_counts.size(), 3);
-    return to_hex(report.state_hash);
-  };
-  EXPECT_EQ(compute_state_hash(2), "04252bf3fe9dd940091be0309b8f34801402ad9226eea010feb5861eb2cc1710");
-  EXPECT_EQ(compute_state_hash(3), "e4a1597915ac092a1c177fce41ad81a2f376a2ea97ef5895772069205ed77480");
+  const auto source = make_workload({Profile::cascade, 2'000, 20, 1, 10'000'000, {{0, 10'000}}}).value();
+  const ReplayReport report = replay_source(*source, {}).value();
+  EXPECT_GE(report.refusal_counts.size(), 2);
+  EXPECT_EQ(to_hex(report.state_hash), "7bab915d67bfe791273dee8d9f5514b402b403705fa0899dd295aaeb696e1822");
 }
 
 TEST(Generator, InvalidOptionsAreNamed) {

@@ -37,8 +37,7 @@ std::string format_fill(const AccountEvent& maker, const AccountEvent& taker) {
 
 class Replayer {
  public:
-  Replayer(TraceSource& source, std::optional<LineWriter> fills, protocol::ProtocolVersion version)
-      : source_(source), fills_(std::move(fills)), version_(version) {}
+  Replayer(TraceSource& source, std::optional<LineWriter> fills) : source_(source), fills_(std::move(fills)) {}
 
   Result<ReplayReport> run() {
     TUVALO_TRY(create_exchange(source_.get_header()));
@@ -93,7 +92,7 @@ class Replayer {
 
   void run_block(uint64_t time_us, std::span<const TraceEvent> events) {
     const auto start = std::chrono::steady_clock::now();
-    exchange_.begin_block(++height_, time_us / 1'000, version_);
+    exchange_.begin_block(++height_, time_us / 1'000);
     if (time_us - refresh_time_us_ >= oracle_refresh_interval_us) {
       refresh_time_us_ = time_us;
       for (protocol::MarketId market = 0; market < static_cast<protocol::MarketId>(exchange_.get_market_count());
@@ -104,6 +103,9 @@ class Replayer {
     for (size_t index = 0; index < events.size(); ++index) {
       if (index % exchange::prefetch_batch_size == 0) prefetch_events(events.subspan(index));
       count_refusal(apply_event(events[index]));
+      // Consecutive prices move together, as those of one block do on the chain.
+      if (is_price(events[index]) && (index + 1 == events.size() || !is_price(events[index + 1])))
+        exchange_.update_marks();
     }
     exchange_.end_block();
 
@@ -112,6 +114,8 @@ class Replayer {
     report_.max_block_us = std::max<uint64_t>(report_.max_block_us, elapsed.count() / 1'000);
     report_.event_count += events.size();
   }
+
+  static bool is_price(const TraceEvent& event) { return std::holds_alternative<OraclePrice>(event.payload); }
 
   void prefetch_events(std::span<const TraceEvent> events) const {
     std::array<exchange::PendingAction, exchange::prefetch_batch_size> actions;
@@ -158,7 +162,6 @@ class Replayer {
 
   TraceSource& source_;
   std::optional<LineWriter> fills_;
-  protocol::ProtocolVersion version_;
   exchange::Exchange exchange_;
   std::vector<TraceEvent> pending_;
   size_t next_index_ = 0;
@@ -180,11 +183,10 @@ Result<ReplayReport> run_replay(const ReplayOptions& options) {
   return replay_source(*source, options.fills_path);
 }
 
-Result<ReplayReport> replay_source(TraceSource& source, const std::optional<std::filesystem::path>& fills_path,
-                                   protocol::ProtocolVersion version) {
+Result<ReplayReport> replay_source(TraceSource& source, const std::optional<std::filesystem::path>& fills_path) {
   std::optional<LineWriter> fills;
   if (fills_path) fills = TUVALO_TRY(LineWriter::create(*fills_path));
-  return Replayer(source, std::move(fills), version).run();
+  return Replayer(source, std::move(fills)).run();
 }
 
 std::string format_report(const ReplayReport& report) {

@@ -27,8 +27,7 @@ struct ReplayReport {
 
 [[nodiscard]] Result<ReplayReport> run_replay(const ReplayOptions& options);
 [[nodiscard]] Result<ReplayReport> replay_source(TraceSource& source,
-                                                 const std::optional<std::filesystem::path>& fills_path = {},
-                                                 protocol::ProtocolVersion version = protocol::latest_protocol_version);
+                                                 const std::optional<std::filesystem::path>& fills_path = {});
 
 // The report as one line of JSON, without a line end.
 std::string format_report(const ReplayReport& report);

@@ -124,9 +124,8 @@ TEST_F(TraceFile, RefusalsAreCountedAndForcedClosesHaveNoOrderId) {
   EXPECT_THAT(
       format_report(report),
       HasSubstr(R"({"events":4,"fills":2,"liquidations":1,"auto_deleverages":1,"refusals":{"invalid_size":1},)"));
-  // The long owes a little funding, which rounds its bankruptcy price up from 90.
   EXPECT_EQ(read_lines(fills_path).at(1),
-            R"({"market":0,"price":91,"size":10,"taker_trader":0,"taker_client_order_id":null,)"
+            R"({"market":0,"price":90,"size":10,"taker_trader":0,"taker_client_order_id":null,)"
             R"("maker_trader":1,"maker_client_order_id":null})");
 }
 

@@ -1,0 +1,216 @@
+#include "exchange/mark_move.hpp"
+
+#include "exchange/liquidation.hpp"
+#include "exchange/margin.hpp"
+#include "exchange/prefetch.hpp"
+#include "exchange/review.hpp"
+
+namespace tuvalo::exchange {
+namespace {
+
+// Rounded toward the start of the move.
+int64_t compute_moved_ticks(const Market& market, int64_t step, int64_t step_count) {
+  return step == 0 ? 0 : static_cast<int64_t>(multiply(market.move_ticks, step) / step_count);
+}
+
+// The equity of one margin group along the current move.
+class EquityPath {
+ public:
+  EquityPath(const State& state, Wide cash) : state_(state), move_(state.move), start_equity_(cash) {}
+
+  void add_position(const Position& position) {
+    const Market& market = state_.markets[position.market];
+    const Wide tick_value = multiply(position.size, market.parameters.tick_lot_value);
+    const Wide funding = compute_exact_funding(market, position) + position.size * market.move_funding;
+    start_equity_ += compute_unrealized_pnl(market, position) - divide_up(funding, ppb_scale) -
+                     tick_value * compute_moved_ticks(market, move_.step, move_.step_count);
+    const Wide change = tick_value * market.move_ticks;
+    (change < 0 ? loss_ : gain_) += change < 0 ? -change : change;
+    // Rounding toward the start only delays a loss, but it can withhold one tick of a gain.
+    if (change > 0 && std::abs(market.move_ticks) != move_.step_count)
+      rounding_ += tick_value < 0 ? -tick_value : tick_value;
+    is_moving_ = is_moving_ || market.is_moving();
+  }
+
+  // The step before the first later one at which the equity may be negative. Two lines bound the equity from below:
+  // one counts only the losses, and the other also counts the gains less their rounding.
+  std::optional<int64_t> find_closing_step() const {
+    if (start_equity_ >= loss_ || !is_moving_) return std::nullopt;
+    const int64_t step = std::max(move_.step, start_equity_ < 0 ? 0 : find_root(start_equity_, loss_));
+    const Wide equity = start_equity_ - rounding_;
+    if (!is_product_at_least(gain_ - loss_, step + 1, -equity, move_.step_count)) return step;
+    if (equity + gain_ >= loss_) return std::nullopt;
+    return find_root(equity, loss_ - gain_);
+  }
+
+ private:
+  // The last step at which `equity` pays for its share of `loss`.
+  int64_t find_root(Wide equity, Wide loss) const {
+    return static_cast<int64_t>(scale_down(move_.step_count, equity, loss));
+  }
+
+  const State& state_;
+  const MarkMove& move_;
+  Wide start_equity_;  // At the marks of step 0, after the move's funding.
+  Wide loss_ = 0;
+  Wide gain_ = 0;
+  Wide rounding_ = 0;
+  bool is_moving_ = false;
+};
+
+// Calls `visit(isolated_market, step)` for each group of `account` that must close during the move.
+void visit_closing_groups(const State& state, const Account& account, const auto& visit) {
+  EquityPath cross(state, account.cash);
+  for (const Position& position : account.positions) {
+    if (position.size == 0) continue;
+    if (!position.is_isolated()) {
+      cross.add_position(position);
+      continue;
+    }
+    EquityPath isolated(state, position.isolated_margin);
+    isolated.add_position(position);
+    if (const auto step = isolated.find_closing_step()) visit(std::optional(position.market), *step);
+  }
+  if (const auto step = cross.find_closing_step()) visit(std::optional<MarketId>(), *step);
+}
+
+void check_account(State& state, AccountIndex index) {
+  int64_t closing_step = no_level;
+  visit_closing_groups(state, state.accounts[index], [&](std::optional<MarketId> /*isolated_market*/, int64_t step) {
+    closing_step = closing_step == no_level ? step : std::min(closing_step, step);
+  });
+  state.move.set_closing_step(index, closing_step);
+}
+
+void start_move(State& state) {
+  for (Market& market : state.markets) {
+    if (!market.is_fresh(state.time_ms)) continue;
+    market.move_ticks = market.get_report() - market.get_mark();
+    market.move_funding = market.due_funding;
+    if (market.is_moving())
+      state.move.step_count = std::max<int64_t>({state.move.step_count, std::abs(market.move_ticks), 1});
+  }
+  if (state.move.is_active()) state.move.changed_accounts.assign(state.review_queue.begin(), state.review_queue.end());
+}
+
+// The move ends early if a market lost its fresh price, or if a later report has taken back a part of its distance.
+int64_t find_last_step(const State& state) {
+  const MarkMove& move = state.move;
+  int64_t last_step = move.step_count;
+  for (const Market& market : state.markets) {
+    if (!market.is_moving()) continue;
+    if (!market.is_fresh(state.time_ms)) return move.step;
+    const int64_t start = market.get_mark() - compute_moved_ticks(market, move.step, move.step_count);
+    const int64_t reported_ticks = market.move_ticks > 0 ? market.get_report() - start : start - market.get_report();
+    const int64_t max_ticks = std::max<int64_t>(reported_ticks, 0) + market.compute_lag_tolerance();
+    if (max_ticks < std::abs(market.move_ticks))
+      last_step = std::min<int64_t>(last_step, multiply(max_ticks, move.step_count) / std::abs(market.move_ticks));
+  }
+  return std::max(last_step, move.step);
+}
+
+void advance_marks(State& state, int64_t step) {
+  MarkMove& move = state.move;
+  if (step == move.step) return;
+  for (Market& market : state.markets) {
+    if (market.move_funding != 0) {
+      market.funding_drift += compute_funding_drift(market.move_funding);
+      market.funding_index += market.move_funding;
+      market.due_funding -= std::exchange(market.move_funding, 0);
+    }
+    if (market.move_ticks == 0) continue;
+    market.set_mark(market.get_mark() + compute_moved_ticks(market, step, move.step_count) -
+                    compute_moved_ticks(market, move.step, move.step_count));
+  }
+  move.step = step;
+  state.budget.liquidation_work -= std::ssize(state.markets) / positions_per_work_unit;
+  state.invalidate_valuations();
+}
+
+// Finds the accounts whose review level lies within the move. Returns false if the block's budget ran out first.
+bool discover_closing_accounts(State& state) {
+  const MarkMove& move = state.move;
+  return discover_accounts(
+      state,
+      [&](const Market& market, Side side) {
+        const int64_t ticks_left = market.move_ticks - compute_moved_ticks(market, move.step, move.step_count);
+        return market.get_review_level(side) - compute_funding_drift(market.move_funding) +
+               std::min<int64_t>(get_sign(side) * ticks_left, 0) * market.parameters.tick_lot_value;
+      },
+      [&](AccountIndex account) { check_account(state, account); });
+}
+
+void close_account(State& state, AccountIndex index) {
+  close_groups(state, index, [&] {
+    GroupList groups;
+    visit_closing_groups(state, state.accounts[index], [&](std::optional<MarketId> isolated_market, int64_t step) {
+      if (step == state.move.step) groups.push_back(isolated_market);
+    });
+    return groups;
+  });
+  state.budget.liquidation_work -= check_changed_accounts(state);
+}
+
+// Returns false if the block's budget ran out before the move's last step.
+bool continue_move(State& state) {
+  MarkMove& move = state.move;
+  check_changed_accounts(state);
+  const int64_t last_step = find_last_step(state);
+  if (last_step > move.step && !discover_closing_accounts(state)) return false;
+  AccountPrefetcher prefetcher(state);
+  while (!move.closing_queue.empty() && move.closing_queue.begin()->first < last_step) {
+    if (!state.budget.can_liquidate()) return false;
+    prefetcher.advance(move.closing_queue.begin(), move.closing_queue.end(), &RankedAccount::second);
+    const auto [step, account] = *move.closing_queue.begin();
+    advance_marks(state, step);
+    close_account(state, account);
+  }
+  advance_marks(state, last_step);
+  return true;
+}
+
+void finish_move(State& state) {
+  state.move = {};
+  for (Market& market : state.markets) {
+    market.move_ticks = 0;
+    market.move_funding = 0;
+  }
+}
+
+}  // namespace
+
+void move_marks(State& state) {
+  close_inherited_bankruptcies(state);
+  // A move checks the whole review queue, so it waits until that holds no more than one block's accounts.
+  if (!state.move.is_active() && !state.is_review_behind) start_move(state);
+  if (state.move.is_active() && continue_move(state)) finish_move(state);
+  derive_reported_markets(state);
+}
+
+int64_t check_changed_accounts(State& state) {
+  std::vector<AccountIndex>& accounts = state.move.changed_accounts;
+  std::ranges::sort(accounts);
+  accounts.erase(std::unique(accounts.begin(), accounts.end()), accounts.end());
+  int64_t work = 0;
+  AccountPrefetcher prefetcher(state);
+  for (auto account = accounts.begin(); account != accounts.end(); ++account) {
+    prefetcher.advance(account, accounts.end());
+    check_account(state, *account);
+    work += state.accounts[*account].open_position_count / positions_per_work_unit;
+  }
+  accounts.clear();
+  return work;
+}
+
+void derive_reported_markets(State& state) {
+  for (Market& market : state.markets) {
+    market.at_report.reset();
+    if (!market.is_lagging(state.time_ms)) continue;
+    Market reported{.status = market.status, .parameters = market.parameters, .funding_index = market.funding_index};
+    reported.mark = market.get_report();
+    reported.derive_values();
+    market.at_report = std::make_shared<const Market>(std::move(reported));
+  }
+}
+
+}  // namespace tuvalo::exchange

@@ -1,0 +1,18 @@
+// Reads what differs in a stored state of protocol version 3, and makes that state satisfy the invariants of the
+// current rules.
+#pragma once
+
+#include "exchange/state.hpp"
+
+namespace tuvalo::exchange {
+
+inline constexpr uint16_t migrated_format_version = 3;
+
+// Reads what follows a market's TUVALO_FIELDS in that format.
+void decode_old_market_fields(Decoder& decoder, Market& market);
+
+// Call it once on a valid `state` from that format. It queues the accounts that lack review levels, and fills
+// `State::inherited_bankruptcies`.
+void complete_migration(State& state);
+
+}  // namespace tuvalo::exchange

@@ -1,0 +1,55 @@
+// Equity that backs no new risk, and what may leave a group.
+#include "reference/model.hpp"
+
+namespace tuvalo::reference {
+
+using namespace protocol;
+
+Integer Model::get_held_equity(AccountIndex account, MarketId market) const {
+  const Listing& listing = listings_[market];
+  const Integer& size = get_holding(account, market).size;
+  const auto get_loss = [&](int64_t price) { return get_value(market, listing.mark - price, size); };
+  Integer loss = std::max<Integer>(get_loss(listing.report), 0);
+  if (listing.announced_price != 0) loss = std::max(loss, get_loss(listing.announced_price));
+  if (is_trusted(market)) return loss;
+  for (const std::set<int64_t>& marks : listing.daily_marks) {
+    if (size < 0 && !marks.empty()) loss = std::max(loss, get_loss(*marks.rbegin()));
+  }
+  return loss + get_notional(account, market);
+}
+
+Integer Model::get_usable_equity(AccountIndex account, Group group) const {
+  return get_equity(account, group) - (group ? get_held_equity(account, *group) : get_valuation(account).held);
+}
+
+TradingRefusal Model::get_held_refusal(AccountIndex account) const {
+  const bool has_marks =
+      std::ranges::all_of(list_markets(account, Group()), [&](MarketId market) { return is_trusted(market); });
+  return has_marks ? TradingRefusal::insufficient_margin : TradingRefusal::stale_oracle;
+}
+
+std::pair<Integer, TradingRefusal> Model::get_free_equity(AccountIndex account, Group group) const {
+  Integer notional;
+  for (const MarketId market : list_markets(account, group)) {
+    if (!is_fresh(market) && group) return {0, TradingRefusal::stale_oracle};
+    if (is_fresh(market) && listings_[market].mark != listings_[market].report)
+      return {0, TradingRefusal::liquidation_pending};
+    notional += get_notional(account, market);
+  }
+  const Integer amount = std::max<Integer>(
+      get_usable_equity(account, group) - std::max(get_initial(account, group), round_up(notional, 10)), 0);
+  if (group) return {amount, TradingRefusal::insufficient_margin};
+  const int64_t backed_count = std::max({count_orders(account, false), count_orders(account, true),
+                                         std::ssize(traders_[account].dead_man_deadlines_ms)}) -
+                               16;
+  const Integer spare = std::max<Integer>(get_collateral(account) - backed_count * 1'000'000, 0);
+  if (spare < amount) return {spare, TradingRefusal::insufficient_collateral};
+  return {amount, get_held_refusal(account)};
+}
+
+Refusal Model::check_removal(AccountIndex account, Group group, const Integer& amount) const {
+  const auto [limit, refusal] = get_free_equity(account, group);
+  return amount > limit ? Refusal(refusal) : std::nullopt;
+}
+
+}  // namespace tuvalo::reference
