@@ -15,7 +15,9 @@ bool exists_in_version_3(const Record& record) {
   const auto* request = std::get_if<OperatorRequest>(&record);
   if (request == nullptr) return record.index() < 6;
   const auto* vote = std::get_if<CastVote>(&request->operation);
-  return vote != nullptr ? vote->proposal.index() < 7 : request->operation.index() < 10;
+  if (vote == nullptr) return request->operation.index() < 10;
+  const auto* market = std::get_if<SetMarket>(&vote->proposal);
+  return market != nullptr ? market->parameters.max_open_interest.value == 0 : vote->proposal.index() < 7;
 }
 
 }  // namespace tuvalo::frozen
