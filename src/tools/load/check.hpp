@@ -1,5 +1,5 @@
-// `tuvalo check`: runs the auditor on a devnet. It supplies the nodes' addresses, the traders' first balance and the HTTP
-// transport.
+// `tuvalo check`: runs the auditor on a devnet. It supplies the nodes' addresses, the traders' first balance and the
+// HTTP transport.
 #pragma once
 
 #include <filesystem>
