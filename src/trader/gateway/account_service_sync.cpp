@@ -245,7 +245,7 @@ void AccountService::apply_snapshot(const protocol::AccountSnapshot& snapshot) {
       std::ranges::any_of(snapshot.used_id_runs, is_lost_counter_run)) {
     apply(LostOrdersChecked{LostOrders::unprovable});
   }
-  apply(AccountLoaded{{snapshot.height, snapshot.view}, snapshot.height, get_time_us()});
+  apply(AccountLoaded{{snapshot.height, AccountLoaded::View::create(snapshot.view)}, snapshot.height, get_time_us()});
   sync_journal();
   start_history_recovery();
 }

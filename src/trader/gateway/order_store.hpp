@@ -172,9 +172,28 @@ struct UpdateSaved {
 };
 // At the first start and after missed updates. The snapshot is no older than the last update.
 struct AccountLoaded {
+  // These two fix the stored format, which is that of protocol version 3's views. The amounts are unused.
+  struct Position {
+    protocol::MarketId market = 0;
+    protocol::Size size;
+    protocol::Money entry_notional;
+    std::array<int64_t, 6> amounts{};
+    uint16_t leverage = 0;
+    protocol::MarginMode mode = protocol::MarginMode::cross;
+    protocol::Money isolated_margin{};
+    TUVALO_FIELDS(market, size, entry_notional, amounts, leverage, mode, isolated_margin)
+  };
+  struct View {
+    std::array<int64_t, 6> amounts{};
+    std::vector<Position> positions{};
+    std::vector<protocol::OpenOrderView> open_orders{};
+    TUVALO_FIELDS(amounts, positions, open_orders)
+
+    static View create(const protocol::AccountView& view);
+  };
   struct Snapshot {
     protocol::Height height;
-    protocol::AccountView view;
+    View view;
     TUVALO_FIELDS(height, view)
   };
   Snapshot snapshot;

@@ -46,6 +46,15 @@ void insert_rows(std::deque<Row>& rows, const std::vector<Row>& new_rows, size_t
 
 }  // namespace
 
+AccountLoaded::View AccountLoaded::View::create(const AccountView& view) {
+  View stored{.open_orders = view.open_orders};
+  for (const PositionView& position : view.positions) {
+    stored.positions.push_back(
+        {position.market, position.size, position.entry_notional, {}, position.leverage, position.mode});
+  }
+  return stored;
+}
+
 std::optional<ClientOrderId> find_filled_order_id(const Note& note) {
   const bool has_order = note.kind == NoteKind::fill && note.fill_type <= FillType::taker;
   return has_order ? std::optional(note.client_order_id) : std::nullopt;
@@ -84,7 +93,7 @@ void OrderStore::apply_record(const AccountLoaded& record) {
   isolated_markets_.clear();
   leverages_.clear();
   positions_.clear();
-  for (const PositionView& position : view.positions) {
+  for (const AccountLoaded::Position& position : view.positions) {
     leverages_[position.market] = position.leverage;
     positions_[position.market] = {position.market, position.size, position.entry_notional};
     if (position.mode == MarginMode::isolated) isolated_markets_.insert(position.market);

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "exchange/used_ids.hpp"
+#include "frozen/exchange/used_ids.hpp"
 #include "gateway/order_store_testing.hpp"
 #include "gateway/refusals.hpp"
 #include "gateway/views.hpp"
@@ -15,7 +15,7 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 using testing::SizeIs;
 
-// The exchange's own set of ids is the reference, with other clients whose ids are scattered or fill each other's gaps.
+// The set of ids of version 2 is the reference, with other clients whose ids are scattered or fill each other's gaps.
 TEST_F(OrderStoreTest, ResolvesLostOrdersOnlyIfTheChainRemembersThem) {
   open(1);
   store.apply(GatewayStarted{.next_order_id = 100});
@@ -25,8 +25,8 @@ TEST_F(OrderStoreTest, ResolvesLostOrdersOnlyIfTheChainRemembersThem) {
   store.apply(GatewayStarted{.next_order_id = 200});
   for (const bool fills_gaps : {false, true}) {
     for (uint64_t other_count = 0; other_count < 150; ++other_count) {
-      exchange::UsedIds ids;
-      const auto insert_id = [&](ClientOrderId id) { ids.insert(id, exchange::base_id_runs); };
+      frozen::exchange::UsedIds ids;
+      const auto insert_id = [&](ClientOrderId id) { ids.insert(id, frozen::exchange::base_id_runs); };
       insert_id(1);
       insert_id(derive_chain_order_id("lost"));
       for (uint64_t index = 0; index < other_count; ++index) insert_id(1000 + 2 * index);
