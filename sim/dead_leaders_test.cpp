@@ -29,6 +29,21 @@ TEST_F(DeadLeadersTest, TheNextLiveLeaderPromisesBeforeTheirRoundsAreSkipped) {
   EXPECT_LT(max_delay / link_delay, 6);
 }
 
+using SlowLeaderTest = ClusterTest;
+
+// Its finalized height stands still while it waits for a sync, and it goes on leading.
+TEST_F(SlowLeaderTest, PromisesNoOrderThatExpiresBelowItsBlock) {
+  start({.epoch_blocks = 10'000});
+  for (int index = 0; index < 4'000; ++index) traders[index % 2].schedule_order(index * 3ms);
+  for (HostId host = 0; host < 4; ++host) {
+    get_host(host).conditions.disk_latency = 1500ms;
+    run_for(1500ms);
+    get_host(host).conditions = {};
+    run_for(1500ms);
+  }
+  expect_clean_history();
+}
+
 using AbandonedProposalTest = ClusterTest;
 
 TEST_F(AbandonedProposalTest, FailsNoLaterLeadersRound) {

@@ -89,7 +89,6 @@ void Trader::submit_faulty_order() {
 
 void Trader::on_signed(const client::OrderRef& order, const crypto::SignedAction& action) {
   checker_.on_signed(order.id, action, is_faulty_);
-  expiry_heights_.emplace(order.id, decode_expiry(action.action).height);
   cluster_.promises.on_signed(action);
 }
 
@@ -174,7 +173,7 @@ void Trader::check_history() {
     for (const Promise& promise : cluster_.promises.list_promises(id)) {
       const BlockPtr block = checker_.find_block(promise.epoch, promise.round);
       const bool is_kept = block && !block->is_epoch_tail && !checker_.is_excused(block->proposer, block->height);
-      if (is_kept && block->height <= expiry_heights_.at(id)) {
+      if (is_kept) {
         checker_.fail("P3: order {} of trader {} was dropped, although block {} kept its promise", format_id(id), host_,
                       block->height);
       }

@@ -25,8 +25,8 @@ class Trader final : client::Listener {
   size_t get_saved_count() const { return saved_count_; }
   size_t get_dropped_count() const { return dropped_count_; }
   size_t get_unresolved_count() const { return client_->get_unresolved_count(); }
-  // P3, once the chain has passed every order's expiry: each order has ended, and none was dropped whose promise
-  // was kept by its expiry.
+  // P3, once the chain has passed every order's expiry: each order has ended, and none was dropped whose promised
+  // round has a final block.
   void check_history();
 
   MachineConditions conditions;
@@ -65,7 +65,6 @@ class Trader final : client::Listener {
   protocol::ClientOrderId next_client_order_id_ = 1;
   uint64_t faulty_sequence_ = 1;
   std::map<protocol::OrderId, OrderState> orders_;
-  std::map<protocol::OrderId, protocol::Height> expiry_heights_;
   protocol::Height last_update_height_;
   size_t saved_count_ = 0;
   size_t dropped_count_ = 0;

@@ -24,34 +24,42 @@ void PreconfirmationCounter::count_order(const OrderRecord& record, Height carri
   if (!record.preconfirmation) return;
   const bool is_saved = record.resolution == Resolution::finalized && record.saved_height <= record.expiry_height;
   if (is_saved) ++block_counts_[count_blocks_until_saved(record)];
+  const PromisedOrder order{record.id, record.trader, record.expiry_height, carried_height, is_saved, was_skipped};
+  const Round round(record.preconfirmation->epoch, record.preconfirmation->round);
+  if (blocks_by_round_.lower_bound(round) == blocks_by_round_.end()) {
+    waiting_orders_.emplace(round, order);
+  } else {
+    judge_promise(round, order);
+  }
+}
 
-  const std::pair round(record.preconfirmation->epoch, record.preconfirmation->round);
+void PreconfirmationCounter::judge_promise(const Round& round, const PromisedOrder& order) {
   const auto next = blocks_by_round_.lower_bound(round);
   const Height next_height = next == blocks_by_round_.end() ? UINT64_MAX : next->second.height;
   const bool is_binding = next != blocks_by_round_.end() && next->first == round && !next->second.is_epoch_tail;
-  const bool is_carried =
-      carried_height != 0 && (carried_height < next_height || (carried_height == next_height && is_binding));
-  if (is_carried && is_saved && !was_skipped) {
+  const bool is_carried = order.carried_height != 0 &&
+                          (order.carried_height < next_height || (order.carried_height == next_height && is_binding));
+  if (is_carried && order.is_saved && !order.was_skipped) {
     ++kept_count_;
-  } else if (next_height > record.expiry_height) {
-    ++expired_count_;
   } else if (!is_binding) {
-    ++(is_saved ? void_saved_count_ : void_dropped_count_);
+    ++(order.is_saved ? void_saved_count_ : void_dropped_count_);
   } else {
     ++missed_count_;
     if (next->second.version == 1) return;  // It promised a batch, which PromiseChecker follows.
-    findings_.add_violation(
-        Promise::no_silence, "the leader of block {} promised order {} of trader {}, but {}", next_height,
-        format_value(record.id), record.trader,
-        is_carried ? "it was carried and did not execute" : "neither that block nor an ancestor carries it");
+    std::string cause =
+        is_carried ? "it was carried and did not execute" : "neither that block nor an ancestor carries it";
+    if (order.expiry_height < next_height)
+      cause = fmt::format("it expires at height {} and did not execute", order.expiry_height);
+    findings_.add_violation(Promise::no_silence, "the leader of block {} promised order {} of trader {}, but {}",
+                            next_height, format_value(order.id), order.trader, cause);
   }
 }
 
 void PreconfirmationCounter::finish() {
+  for (const auto& [round, order] : std::exchange(waiting_orders_, {})) judge_promise(round, order);
   findings_.add_count("preconfirmed_saved_by_promised_round", kept_count_);
   findings_.add_count("preconfirmed_saved_after_skipped_round", void_saved_count_);
   findings_.add_count("preconfirmed_dropped_round_skipped", void_dropped_count_);
-  findings_.add_count("preconfirmed_dropped_expired_before_round", expired_count_);
   findings_.add_count("preconfirmed_missed_by_final_block", missed_count_);
   findings_.add_histogram("blocks_from_preconfirmation_to_saved", block_counts_);
 }

@@ -14,13 +14,16 @@ std::vector<std::string> judge_order(Resolution resolution, Height expiry_height
                                      bool was_skipped = false) {
   Findings findings;
   PreconfirmationCounter counter(findings);
-  counter.add_block({protocol::Epoch(1), protocol::Round(12), protocol::Height(10)});
+  const Block block{protocol::Epoch(1), protocol::Round(12), protocol::Height(10)};
+  if (expiry_height >= 10) counter.add_block(block);
   OrderRecord record{.expiry_height = expiry_height, .resolution = resolution};
   record.saved_height = resolution == Resolution::finalized ? carried_height : 0;
   record.preconfirmation.emplace().epoch = 1;
   record.preconfirmation->round = 12;
   counter.add_order(record);
   counter.count_order(record, carried_height, was_skipped);
+  if (expiry_height < 10) counter.add_block(block);
+  counter.finish();
   return findings.get_messages();
 }
 
@@ -30,8 +33,9 @@ TEST(PreconfirmationCounter, FindsACarriedOrderThatDidNotExecute) {
   EXPECT_THAT(judge_order(Resolution::finalized, 15, 9, true), ElementsAre(HasSubstr("did not execute")));
 }
 
-TEST(PreconfirmationCounter, APromiseBindsUpToTheExpiryHeight) {
-  EXPECT_THAT(judge_order(Resolution::dropped, 9, 0), IsEmpty());
+TEST(PreconfirmationCounter, APromiseBindsWhateverTheExpiryHeight) {
+  EXPECT_THAT(judge_order(Resolution::finalized, 9, 9), IsEmpty());
+  EXPECT_THAT(judge_order(Resolution::dropped, 9, 0), ElementsAre(HasSubstr("expires at height 9")));
   EXPECT_THAT(judge_order(Resolution::dropped, 10, 0), ElementsAre(HasSubstr("nor an ancestor carries it")));
 }
 

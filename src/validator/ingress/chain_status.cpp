@@ -22,8 +22,7 @@ std::optional<AdmissionRefusal> ExpiryWindow::check_expiry(const protocol::Expir
       expiry.time_ms < last_result.time_ms) {
     return AdmissionRefusal::expired;
   }
-  const protocol::Height height = std::max(last_result.height, ordered_height);
-  if (expiry.height <= height + protocol::max_expiry_blocks + result_lag_blocks) return std::nullopt;
+  if (expiry.height <= get_final_height() + protocol::max_expiry_blocks + result_lag_blocks) return std::nullopt;
   // During a halt this validator may be the one that is behind.
   return is_stalled ? AdmissionRefusal::stalled : AdmissionRefusal::expiry_too_far;
 }

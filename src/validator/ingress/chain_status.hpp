@@ -22,6 +22,7 @@ struct ExpiryWindow {
   protocol::Height ordered_height;
   bool is_stalled = false;
 
+  protocol::Height get_final_height() const { return std::max(last_result.height, ordered_height); }
   std::optional<protocol::AdmissionRefusal> check_expiry(const protocol::Expiry& expiry) const;
 };
 

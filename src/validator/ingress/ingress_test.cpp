@@ -405,9 +405,18 @@ TEST_F(IngressTest, PromisesNoOrderThatIsExpiredOrOfAnotherAccount) {
 
 TEST_F(IngressTest, PromisesNoOrderThatExpiresBelowItsBlock) {
   trader.log_in();
-  validator.ingress->set_grant({.promise_limit = 100}, chain.get_height());
-  validator.ingress->set_leader_view({chain.committee, 0, chain.validator_keys[0], {{2}, {3}, {0}}});
+  chain.is_halted = true;
+  validator.ingress->set_reservation(
+      {{{chain.get_epoch(), Round(100)}, chain.validator_keys[0], chain.get_height() + 4}});
+  validator.ingress->load_stream_gaps(chain.get_height(), {});
   trader.send(PromiseRequest{{{trader.sign(PlaceOrder{}, 3), {}}, {trader.sign(PlaceOrder{}, 4), {}}}});
+  EXPECT_THAT(trader.collect<Preconfirmation>().at(0).orders, SizeIs(1));
+}
+
+TEST_F(IngressTest, PromisesNoOrderWhoseExpiryIsTooFarForTheNextBlock) {
+  trader.log_in();
+  chain.is_halted = true;
+  trader.send(PromiseRequest{{{trader.sign(PlaceOrder{}, 41), {}}, {trader.sign(PlaceOrder{}, 42), {}}}});
   EXPECT_THAT(trader.collect<Preconfirmation>().at(0).orders, SizeIs(1));
 }
 

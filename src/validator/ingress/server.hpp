@@ -129,7 +129,7 @@ class Server final : public Ingress, public std::enable_shared_from_this<Server>
   bool is_promising() const;
   bool is_consensus_key(const protocol::PublicKey& key) const;
   // Requires is_promising(). An order that expires below this validator's block would be carried in vain.
-  ExpiryWindow compute_promise_window() const;
+  bool can_promise(const crypto::SignedAction& action) const;
   // Both require is_promising(). The first requires a credit that each payer holds; the second returns false if `payer`
   // runs out of them.
   void promise_orders(promises::RequesterId requester, std::vector<promises::PromisedOrder> orders, Instant now);

@@ -1,4 +1,5 @@
 #include "ingress/server.hpp"
+#include "protocol/limits.hpp"
 
 namespace tuvalo::ingress {
 namespace {
@@ -112,13 +113,12 @@ bool Server::is_promising() const {
   return signer_ && signer_->get_slot().epoch == get_epoch() && has_epoch_key_ && takes_orders();
 }
 
-ExpiryWindow Server::compute_promise_window() const {
-  ExpiryWindow window = expiry_window_;
-  if (!leader_view_) return window;
-  const auto& slots = leader_view_->slots;
-  const auto own_slot = std::ranges::find(slots, leader_view_->own_index, &LeaderView::Slot::leader);
-  window.ordered_height = window.ordered_height + static_cast<uint64_t>(own_slot - slots.begin());
-  return window;
+// Any block from the next one to the reserved slot's may carry the order, so its expiry must suit them all.
+bool Server::can_promise(const crypto::SignedAction& action) const {
+  const protocol::Expiry expiry = protocol::decode_expiry(action.action);
+  return !expiry_window_.check_expiry(expiry) &&
+         expiry.height <= expiry_window_.get_final_height() + 1 + protocol::max_expiry_blocks &&
+         replies_.can_execute(signer_->get_slot(), action);
 }
 
 void Server::promise_orders(promises::RequesterId requester, std::vector<promises::PromisedOrder> orders, Instant now) {
@@ -140,10 +140,8 @@ void Server::promise_orders(promises::RequesterId requester, std::vector<promise
 // An order that the ingress would refuse by name gets no promise and no reply.
 bool Server::promise_admitted_orders(promises::RequesterId requester, const promises::PayerId& payer,
                                      std::vector<promises::PromisedOrder> orders, Instant now) {
-  std::erase_if(orders, [this, window = compute_promise_window()](const promises::PromisedOrder& promised) {
-    const crypto::SignedAction& action = promised.order.signed_action;
-    return window.check_expiry(protocol::decode_expiry(action.action)).has_value() || stream_gaps_.is_overtaken(action);
-  });
+  std::erase_if(orders,
+                [this](const promises::PromisedOrder& promised) { return !can_promise(promised.order.signed_action); });
   auto end = orders.begin();
   for (; end != orders.end() && !credits_.hold_forwarded_promise(now, payer); ++end) end->payer = payer;
   const bool has_credit = end == orders.end();
@@ -165,13 +163,12 @@ Server::Handled Server::handle(Session& session, const protocol::PromiseRequest&
   if (!is_promising() || orders.size() != request.orders.size()) return decline(session, DeclineReason::not_leading);
   requesters_.insert(session.id);
   if (session.validator_key) return promise_forwarded_orders(session, std::move(orders), now);
-  const ExpiryWindow window = compute_promise_window();
   size_t promised_count = 0;
   bool has_denial = false;
   for (size_t index = 0; index < orders.size(); ++index) {
     const std::optional<ActionSummary>& action = prepared.actions[index];
     if (!action || !is_logged_in(session, action->account, orders[index].order.signed_action.signer) ||
-        window.check_expiry(action->expiry) || stream_gaps_.is_overtaken(orders[index].order.signed_action))
+        !can_promise(orders[index].order.signed_action))
       continue;
     if (credits_.hold_promise(now, action->account, action->kind)) {
       has_denial = true;

@@ -113,6 +113,19 @@ TEST_F(OvertakenActionTest, AFailedRoundReleasesAWaitingPromise) {
   EXPECT_EQ(count_promises(), 1);
 }
 
+TEST_F(OvertakenActionTest, AWaitingPromiseIsDiscardedWhenItsBlockMayExceedTheExpiry) {
+  const uint64_t expiry_height = chain.get_height().value + 30;
+  reserve_block(expiry_height);
+  request_promise(1);
+  EXPECT_EQ(count_promises(), 0);
+  leader.limit_slot_height(slot, Height(expiry_height + 1));
+  leader.load_stream_gaps(Height(expiry_height - 3), {});
+  EXPECT_EQ(count_promises(), 0);
+  leader.limit_slot_height(slot, Height(expiry_height));
+  request_promise(1);
+  EXPECT_EQ(count_promises(), 1);
+}
+
 TEST_F(OvertakenActionTest, AWaitingPromiseIsDiscardedWhenItsActionIsOvertaken) {
   reserve_block(5);
   request_promise(1);

@@ -262,7 +262,7 @@ void LeaderService::try_build_payload() {
   if (!is_carrying_due(pending_->slot)) return;
   // The tracker counts every final batch as carried by an ancestor.
   if (pending_->request.parent->height < finalized_height_) return pending_.reset();
-  // A promised order may be overtaken in a block that the ingress did not know of.
+  // A promised order may expire, or be overtaken, in a block that the ingress did not know of.
   if (pending_->slot == last_reserved_slot_ &&
       pending_->request.parent->height >= std::min(max_safe_height_, reserved_max_height_))
     return pending_.reset();

@@ -92,7 +92,7 @@ class LeaderService {
   std::optional<promises::Slot> reserved_slot_;
   promises::Slot last_reserved_slot_;
   protocol::Height reserved_max_height_;  // of that slot's block
-  // In a higher block, a stream may have skipped an order that was promised for that slot.
+  // In a higher block, an order that was promised for that slot may have expired or been skipped.
   protocol::Height max_safe_height_;
   protocol::Height known_height_;  // The ingress knows the stream gaps of no higher block.
   std::optional<ingress::LeaderView> sent_view_;

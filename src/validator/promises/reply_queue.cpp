@@ -32,8 +32,12 @@ bool ReplyQueue::is_decided(const Slot& slot) const {
   return found != max_heights_.end() && get_required_height(found->second) <= gaps_.get_height();
 }
 
-bool ReplyQueue::is_overtaken(const PromiseReply& reply) const {
-  return std::ranges::any_of(reply.actions, std::bind_front(&StreamGaps::is_overtaken, &gaps_));
+bool ReplyQueue::can_execute(const Slot& slot, const crypto::SignedAction& action) const {
+  return protocol::decode_expiry(action.action).height >= max_heights_.at(slot) && !gaps_.is_overtaken(action);
+}
+
+bool ReplyQueue::can_keep(const PromiseReply& reply) const {
+  return std::ranges::all_of(reply.actions, std::bind_front(&ReplyQueue::can_execute, this, get_slot(reply)));
 }
 
 void ReplyQueue::add_reply(PromiseReply reply) {
@@ -52,7 +56,7 @@ std::vector<PromiseReply> ReplyQueue::take_replies(size_t max_count) {
     auto reply = end;
     while (reply != begin && taken.size() < max_count) {
       order_count_ -= (--reply)->actions.size();
-      if (!is_overtaken(*reply)) taken.push_back(std::move(*reply));
+      if (can_keep(*reply)) taken.push_back(std::move(*reply));
     }
     replies_.erase(reply, end);
   }

@@ -1,6 +1,7 @@
 // A leader's signed pre-confirmations, until it may send them. A pure state machine.
 //
-// One may leave once the blocks up to get_required_height() are known, and none of them has overtaken its orders.
+// One may leave once the blocks up to get_required_height() are known, if none of them has overtaken its orders and no
+// order expires below the highest block that its slot can have.
 #pragma once
 
 #include <deque>
@@ -22,7 +23,9 @@ class ReplyQueue {
 
   // The leader proposes no block of `slot` above `height`. Call it before the slot's first reply is added.
   void limit_height(const Slot& slot, protocol::Height height);
-  bool is_sendable(const PromiseReply& reply) const { return is_decided(get_slot(reply)) && !is_overtaken(reply); }
+  // Whether `action` would execute in the block of `slot`, as far as is known. Requires a height for `slot`.
+  bool can_execute(const Slot& slot, const crypto::SignedAction& action) const;
+  bool is_sendable(const PromiseReply& reply) const { return is_decided(get_slot(reply)) && can_keep(reply); }
   void add_reply(PromiseReply reply);
   // Returns at most `max_count` sendable replies, newest first.
   std::vector<PromiseReply> take_replies(size_t max_count);
@@ -31,7 +34,7 @@ class ReplyQueue {
  private:
   static Slot get_slot(const PromiseReply& reply);
   bool is_decided(const Slot& slot) const;
-  bool is_overtaken(const PromiseReply& reply) const;
+  bool can_keep(const PromiseReply& reply) const;
 
   const StreamGaps& gaps_;
   std::map<Slot, protocol::Height> max_heights_;
