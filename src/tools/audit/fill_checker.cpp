@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "audit/insurance_checker.hpp"
+
 namespace tuvalo::audit {
 namespace {
 
@@ -10,9 +12,6 @@ constexpr Height run_end_blocks = 60;
 constexpr Height solvency_scan_blocks = 50;
 // An account below two-thirds of maintenance margin must be traded out within this many blocks.
 constexpr Height max_insolvent_blocks = 200;
-// The reference model has the trading rules of this protocol version and the later ones.
-constexpr int first_modelled_version = 3;
-
 uint64_t count_unknown_orders(const PublishedResult& result, const BlockOrders& orders) {
   // Without the bodies a copy looks like another client's order, but only the latter leaves a gap in the positions.
   const bool has_positions = orders.is_pruned && result.block.version > 1 && !orders.executed.empty();
@@ -26,7 +25,7 @@ uint64_t count_unknown_orders(const PublishedResult& result, const BlockOrders& 
 FillChecker::FillChecker(const Genesis& genesis, const InitialAccounts& accounts, Findings& findings)
     : findings_(findings),
       replayer_(genesis, accounts),
-      insurance_(genesis.markets),
+      has_old_genesis_(genesis.protocol_version <= protocol::last_frozen_version),
       coverages_(accounts.trader_count) {}
 
 FillChecker::Coverage& FillChecker::extend_coverage(TraderIndex trader, Height run_last_height) {
@@ -78,11 +77,11 @@ void FillChecker::find_missing_inputs(uint64_t unknown_envelope_count, std::span
 
 // The state that such a block leaves may differ from the model's, even if its updates do not.
 void FillChecker::note_old_version(const PublishedResult& result, size_t update_count) {
-  if (result.block.version >= first_modelled_version) return;
+  if (!has_old_genesis_ || result.block.version > protocol::last_frozen_version) return;
   old_update_count_ += update_count;
   if (old_version_.empty() && (update_count > 0 || !result.public_result.oracle_prices.empty())) {
     old_version_ = fmt::format("block {} has protocol version {}, and the audit has the trading rules of version {}",
-                               height_, result.block.version, first_modelled_version);
+                               height_, result.block.version, protocol::last_frozen_version + 1);
   }
 }
 
@@ -103,7 +102,7 @@ Objection FillChecker::recompute_block(const PublishedResult& result, std::span<
                                        std::span<const UpdateRecord* const> updates) {
   for (const ExecutedOrder& order : orders) extend_coverage(order.trader, order.run_last_height);
   if (Objection objection = replayer_.replay_block(result, orders, updates)) return objection;
-  if (Objection objection = insurance_.check_block(result.public_result, updates)) return objection;
+  if (Objection objection = find_fund_payment(updates)) return objection;
   const auto is_covered = [&](const Coverage& coverage) {
     return coverage.covered_height == 0 || coverage.covered_height >= height_;
   };
@@ -176,7 +175,7 @@ void FillChecker::finish(bool is_strict) {
   if (old_update_count_ > 0 && stop_cause_.empty()) {
     findings_.add_note(
         fmt::format("{} updates are from blocks before protocol version {}, and agree with that version's rules",
-                    old_update_count_, first_modelled_version));
+                    old_update_count_, protocol::last_frozen_version + 1));
   }
   findings_.add_count("updates_recomputed", update_count_);
   findings_.add_count("funding_rates_recomputed", funding_rate_count_);

@@ -6,7 +6,6 @@
 #include <set>
 
 #include "audit/block_replayer.hpp"
-#include "audit/insurance_checker.hpp"
 #include "audit/order_ledger.hpp"
 
 namespace tuvalo::audit {
@@ -41,7 +40,7 @@ class FillChecker {
 
   Findings& findings_;
   BlockReplayer replayer_;
-  InsuranceChecker insurance_;
+  bool has_old_genesis_;  // Otherwise the current rules execute epoch 0 too, whose blocks have version 1.
   Height height_ = 0;
   std::vector<Coverage> coverages_;  // By trader.
   std::map<TraderIndex, Height> insolvent_since_;

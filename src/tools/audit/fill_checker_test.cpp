@@ -5,6 +5,7 @@
 #include <random>
 
 #include "audit/exchange_chain_testing.hpp"
+#include "audit/insurance_checker.hpp"
 #include "exchange/exchange_testing.hpp"
 
 namespace tuvalo::audit {
@@ -160,19 +161,14 @@ TEST(AuditTest, CopyOfARegistrationIsNotAnotherClientsOrder) {
   }
 }
 
-TEST(AuditTest, OverdrawnFundOrBudgetIsFound) {
-  const auto check_payment = [](int64_t fund, int64_t budget) {
-    PublicResult result{};
-    result.insurance_deposit = Money(fund);
-    UpdateRecord record{};
-    record.update.events = {FillEvent{.type = FillType::liquidation, .fee = Money(-100)}};
-    return InsuranceChecker({{.insurance_budget = Money(budget)}})
-        .check_block(result, std::array{&std::as_const(record)})
-        .value_or("");
+TEST(AuditTest, PaymentByTheFundIsFound) {
+  const auto check_event = [](const TradingEvent& event) {
+    const UpdateRecord record{.update = {.events = {event}}};
+    return find_fund_payment(std::array{&record}).value_or("");
   };
-  EXPECT_EQ(check_payment(100, 100), "");
-  EXPECT_THAT(check_payment(90, 100), testing::HasSubstr("more than it had"));
-  EXPECT_THAT(check_payment(100, 90), testing::HasSubstr("insurance budget"));
+  EXPECT_EQ(check_event(FillEvent{.type = FillType::liquidation}), "");
+  EXPECT_THAT(check_event(FillEvent{.type = FillType::liquidation, .fee = Money(-1)}), testing::HasSubstr("fund paid"));
+  EXPECT_THAT(check_event(protocol::WriteOffEvent{Money(1)}), testing::HasSubstr("fund paid"));
 }
 
 }  // namespace

@@ -205,7 +205,8 @@ TEST_P(PlantedTrade, FillNumberThatSkipsOne) {
 }
 
 TEST_F(ScriptedChain, DifferenceAfterABlockOfEarlierRulesIsNeitherAPassNorAViolation) {
-  result_.block.version = 1;
+  genesis_.protocol_version = result_.block.version = protocol::last_frozen_version;
+  checker_.emplace(genesis_, InitialAccounts{trader_count, initial_balance}, findings_);
   advance_block();
   result_.block.version = protocol::latest_protocol_version;
   execute_trade(0, 1, 100);
@@ -218,7 +219,17 @@ TEST_F(ScriptedChain, DifferenceAfterABlockOfEarlierRulesIsNeitherAPassNorAViola
   EXPECT_EQ(findings_.get_count("updates_recomputed"), 2);
   EXPECT_EQ(findings_.get_count("blocks_not_recomputed"), 1);
   checker_->finish(true);
-  EXPECT_THAT(findings_.get_messages(), testing::ElementsAre(testing::HasSubstr("block 1 has protocol version 1")));
+  EXPECT_THAT(findings_.get_messages(), testing::ElementsAre(testing::HasSubstr("block 1 has protocol version 3")));
+}
+
+TEST_P(PlantedTrade, WrongBalanceAfterPricesInEpochZeroOfANewChain) {
+  result_.block.version = protocol::first_protocol_version;
+  advance_block();
+  result_.block.version = protocol::latest_protocol_version;
+  execute_trade(0, 1, 100);
+  if (is_planted()) reported_balances_[0] = Money(1);
+  end_block();
+  expect_violation_if_planted("for trader 0, expected the balance");
 }
 
 TEST_P(PlantedTrade, WithdrawalGatedWithoutBadDebt) {
