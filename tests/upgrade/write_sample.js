@@ -3,7 +3,8 @@
 //
 //   TUVALO_PROGRAM=OLD/build/release/bin/tuvalo node tests/upgrade/write_sample.js OLD/sdk/typescript/dist/index.js
 //
-// Set the clock to 2025-01-01 00:59:30 UTC first. That precedes every test host's clock, and a funding settlement.
+// Set the clock to 2025-01-01 00:59:42 UTC first. That precedes every test host's clock, and a funding settlement.
+import assert from "node:assert/strict";
 import { cp, readFile, readlink, rm, symlink, writeFile } from "node:fs/promises";
 import { basename, join, resolve } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -20,7 +21,8 @@ const BASE_PORT = 9300;
 // Traders 0 to 4 use market 0 and are idle at the end. Traders 5 to 9 use market 1 until the nodes are killed.
 const TRADERS_PER_MARKET = 5;
 const GATEWAY_TRADER = 10;
-const BURST_INTERVAL_BLOCKS = 20;
+const BLOCK_INTERVAL_MS = 250;
+const BURST_INTERVAL_BLOCKS = 6;
 
 let randomState = 1;
 function drawInteger(count) {
@@ -35,15 +37,8 @@ lot_mantissa = 1, lot_decimals = 3, tick_lot_value_micro_usd = 100}`,
 );
 const devnet = await Devnet.start(
   ...["--proof-profile", "none", "--markets", 2, "--set-chain", `markets=[${markets}]`],
-  ...["--base-port", BASE_PORT, "--traders", 11, "--epoch-blocks", 50, "--snapshot-blocks", 120],
-  ...[
-    "--set-chain",
-    "parameters.governance_delay_blocks=50",
-    "--set-chain",
-    "block_interval_ms=250",
-    "--key-seed",
-    "sample",
-  ],
+  ...["--base-port", BASE_PORT, "--traders", 11, "--epoch-blocks", 72_000, "--snapshot-blocks", 70],
+  ...["--set-chain", `block_interval_ms=${BLOCK_INTERVAL_MS}`, "--key-seed", "sample"],
 );
 const { chain_id: chainId, validators, observers } = await devnet.readNodes();
 const chain = Object.assign(new GatewayDevnet(), { devnet, validators });
@@ -117,7 +112,6 @@ async function setPrice(market, price) {
 
 async function runLoad(markets, lastHeight) {
   const active = traders.filter((trader) => markets.includes(trader.market));
-  // Each block with an update costs every validator 32 KiB that do not compress, so the load comes in bursts.
   for (let height = await chain.getHeight(); height < lastHeight; height += BURST_INTERVAL_BLOCKS) {
     await chain.waitForHeight(height);
     const { market, signer } = drawElement(...active);
@@ -129,19 +123,18 @@ async function runLoad(markets, lastHeight) {
   }
 }
 
-// The last epoch is long, so only the upgrade can end it.
+// The voted change is still scheduled when the nodes are killed.
 async function runOperators() {
   const path = join(devnet.scratchDirectory, "parameters.toml");
-  await writeFile(path, "epoch_blocks = 72000\n");
+  await writeFile(path, "epoch_blocks = 36000\n");
   await Promise.all(
     [0, 1, 2].map((index) => observations.runAsOperator(devnet, index, "vote", "parameters", "--file", path)),
   );
   const account = (await runTuvalo("stake", "id", "--keys", join(devnet.directory, "validator-0/keys"))).trim();
   await attestDeposit({ target: "operator_balance", account, amount: 100_000_000 });
   await attestDeposit({ target: "insurance_fund", amount: 500_000_000 });
-  await chain.waitForHeight((await chain.getHeight()) + 10);
-  // Only version 1 accepts the zero address.
-  const destination = (release === "0.3.0" ? "00" : "cd").repeat(20);
+  await chain.waitForHeight((await chain.getHeight()) + 4);
+  const destination = "cd".repeat(20);
   const options = ["--amount", 5, "--destination", destination, "--output", `${path}.proof`];
   await observations.runAsOperator(devnet, 0, "stake", "withdraw", ...options);
 }
@@ -175,32 +168,34 @@ async function lockWithoutFinality() {
     const getPid = (offset) => validators[(leader + offset) % validators.length].pid;
     for (const offset of [0, 1, 2, 3]) if (!runningOffsets.includes(offset)) process.kill(getPid(offset), "SIGSTOP");
     for (const offset of runningOffsets) process.kill(getPid(offset), "SIGCONT");
-    await sleep(runningOffsets.length === 2 ? 135 : 25);
+    await sleep(runningOffsets.length === 2 ? BLOCK_INTERVAL_MS + 15 : 25);
   }
 }
 
 try {
   for (const { client, market } of [traders[1], traders[6]]) {
-    await client.submitOperation({ kind: "setMarginMode", market, mode: "isolated" }).waitUntilFinal();
+    client.submitOperation({ kind: "setMarginMode", market, mode: "isolated" });
   }
   const withdrawal = await observations.runAsTrader(devnet, 0, "withdraw", 250, "--destination", "ab".repeat(20));
-  await Promise.all([runLoad([0, 1], 100), runOperators()]);
+  await Promise.all([runLoad([0, 1], 78), runOperators()]);
   await setPrice(0, firstPrices[0]);
-  await runLoad([1], 110);
   const gateway = await chain.startGateway(GATEWAY_TRADER);
   const gatewayOrders = await placeGatewayOrders(gateway);
   const stateOptions = ["--state-file", join(devnet.directory, "history-state")];
   await Promise.all([
-    runLoad([1], 160),
+    runLoad([1], 92),
     observations.readStatement(devnet, observers[0], TRADERS_PER_MARKET, ...stateOptions),
   ]);
-  await runLoad([1], (await chain.getHeight()) + BURST_INTERVAL_BLOCKS / 2);
+  await runLoad([1], (await chain.getHeight()) + 1);
   await lockWithoutFinality();
 
   for (const { pid } of [...validators, ...observers, gateway]) process.kill(pid, "SIGKILL");
   const killTimeMs = Date.now();
   for (const { client } of traders) client.close();
   await devnet.runCommand("down");
+  // Updates take 32 KiB per block and do not compress. Two validators lose theirs, as if their retention had ended.
+  for (const { data_dir: directory } of validators.slice(2))
+    await rm(join(directory, "results/updates"), { recursive: true });
   const sampleDirectory = join(devnet.scratchDirectory, "sample");
   await cp(devnet.directory, join(sampleDirectory, "devnet"), { recursive: true });
   // An absolute link would not survive extraction elsewhere.
@@ -212,11 +207,12 @@ try {
   }
 
   await chain.startValidators();
-  let lastHeight = 100;
+  let lastHeight = 80;
   while ((await observations.waitForBlock(observers[0], lastHeight + 1)).time_ms <= killTimeMs) ++lastHeight;
   const expected = { chainId, withdrawal, gatewayOrders, deposit: deposits[0], accounts: {}, statements: [] };
   const startLines = [...(await readFile(validators[0].log_file, "utf8")).matchAll(/starting at height (\d+)/g)];
   expected.storedHeight = Number(startLines.at(-1)[1]);
+  assert.ok(lastHeight > expected.storedHeight, "no block was in flight at the kill; run the script again");
   expected.blocks = await observations.readBlocks(observers[0], lastHeight);
   expected.withdrawalProof = await observations.proveWithdrawal(devnet, observers[0], withdrawal);
   for (let index = 0; index <= GATEWAY_TRADER; ++index) {
