@@ -74,7 +74,7 @@ struct Effects {
   std::optional<protocol::PendingEpoch> pending_epoch;
   std::optional<protocol::EpochInfo> next_epoch;
   bool is_snapshot_height = false;
-  // Follows from the public order counts of this block and the last few, so padding by it shows no delayed action.
+  // For the padding of protocol versions 1 and 2. It follows from the public order counts of the last few blocks.
   bool may_have_outcomes = false;
 };
 

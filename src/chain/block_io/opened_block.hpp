@@ -1,4 +1,4 @@
-// The first of execution's three steps: everything about a finalized block that needs no state, done in parallel.
+// A finalized block with its orders decrypted and its records checked.
 #pragma once
 
 #include "block_io/key_ring.hpp"
@@ -60,9 +60,5 @@ struct OpenedBlock {
   std::vector<CarriedEntries> carried_entries;  // by batch
 };
 using OpenedBlockPtr = std::shared_ptr<const OpenedBlock>;
-
-// `cursor` stands at the block's parent. Fails if `keys` lacks one of cursor.get_required_key_epochs(). Thread-safe.
-[[nodiscard]] Result<OpenedBlockPtr, MissingKey> open_block(const protocol::FullBlock& block, const EpochCursor& cursor,
-                                                            const KeyRing& keys, WorkerPool& pool);
 
 }  // namespace tuvalo::execution

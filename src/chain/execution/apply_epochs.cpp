@@ -60,13 +60,13 @@ void set_market_state(exchange::Exchange& exchange, SetMarketState change, Publi
 void enact_proposals(StateData& state, PublicResult& result) {
   state.operators.governance.remove_void_votes(*state.committee, state.cursor.height);
   const std::vector<Proposal> proposals =
-      state.operators.schedule.take_due_proposals(state.cursor.height, state.exchange, state.committee->get_version());
+      state.operators.schedule.take_due_proposals(state.cursor.height, state.exchange);
   for (const Proposal& proposal : proposals) {
     if (const auto market = compute_market_parameters(state.exchange, proposal).value_or(std::nullopt))
       set_market(state.exchange, *market, result);
     if (const auto parameters = compute_chain_parameters(state.parameters, proposal).value_or(std::nullopt)) {
       const uint64_t window_blocks = state.parameters.evidence_window_blocks;
-      if (state.committee->get_version() >= 3 && parameters->evidence_window_blocks > window_blocks)
+      if (parameters->evidence_window_blocks > window_blocks)
         state.operators.staking.delay_releases(parameters->evidence_window_blocks - window_blocks);
       result.parameters = state.parameters = *parameters;
     }

@@ -17,19 +17,10 @@ ActionResult to_action_result(const exchange::TradingResult& result) {
   return result ? ActionResult() : ActionResult(tl::unexpect, result.error());
 }
 
-bool exists_in_first_version(const AccountAction& action) {
-  const auto* trading = std::get_if<TradingAction>(&action.operation);
-  return action.stream.sequence == 0 && (trading == nullptr || get_first_version(*trading) == first_protocol_version);
-}
-
 class OrderApplier final : public ActionExecutor {
  public:
   OrderApplier(StateData& state, Effects& effects)
-      : state_(state),
-        exchange_(state.exchange),
-        effects_(effects),
-        height_(state.cursor.height),
-        is_first_version_(effects.block->block->version == first_protocol_version) {}
+      : state_(state), exchange_(state.exchange), effects_(effects), height_(state.cursor.height) {}
 
   void credit_deposit(const Deposit& deposit) {
     state_.accounts.hold_deposit(deposit.account, deposit.amount);
@@ -45,7 +36,7 @@ class OrderApplier final : public ActionExecutor {
     effects_.accounts.reserve(orders.size() / 4);
     take_events();
     first_event_index_ = static_cast<uint32_t>(effects_.events.size());
-    if (!is_first_version_) state_.streams.begin_block(height_, effects_.block->block->version);
+    state_.streams.begin_block(height_);
     for (uint32_t index = 0; index < orders.size(); ++index) {
       if (index % batch_size == 0) prefetch_actions(orders.subspan(index));
       if (index + batch_size < orders.size()) exchange::prefetch_objects(std::span(orders[index + batch_size], 1));
@@ -53,21 +44,12 @@ class OrderApplier final : public ActionExecutor {
       const Lookup& lookup = lookups_[index % batch_size];
       const Height expiry = order.action.expiry.height;
       if (!order.is_valid || !ReplayWindow::is_in_window(expiry, height_)) continue;
-      if (is_first_version_) position_ = index;
       if (state_.replay_window.insert(expiry, order.id, lookup.id_hash)) apply_order(order, lookup.account);
     }
     state_.streams.end_block(*this);
     effects_.stream_gaps = state_.streams.take_new_gaps();
     if (effects_.is_complete) state_.sequencer.list_gaps(effects_.stream_gaps);
     state_.replay_window.end_block(height_);
-  }
-
-  void set_padding(OrderSequence orders) {
-    const bool has_orders = !orders.empty() || effects_.block->order_count > 0;
-    // From the block that carries an order to the one with its outcome. Its arrival rank may defer it by one.
-    constexpr uint64_t max_outcome_delay_blocks = max_stream_wait_blocks + 1;
-    if (has_orders && !is_first_version_) state_.last_padded_height = height_ + max_outcome_delay_blocks;
-    effects_.may_have_outcomes = has_orders || height_ <= state_.last_padded_height;
   }
 
   void collect_effects() {
@@ -167,7 +149,7 @@ class OrderApplier final : public ActionExecutor {
 
   void apply_order(const OpenedOrder& order, std::optional<AccountIndex> index) {
     const auto* body = std::get_if<AccountAction>(&order.action.body);
-    if (!order.is_well_formed || (is_first_version_ && body != nullptr && !exists_in_first_version(*body))) {
+    if (!order.is_well_formed) {
       return add_outcome(order.id, refuse_signer(order.signer, ActionRefusal::malformed_action));
     }
     if (body == nullptr) return add_outcome(order.id, register_account(order));
@@ -264,12 +246,11 @@ class OrderApplier final : public ActionExecutor {
 
   ActionResult withdraw(AccountIndex index, const Withdraw& request) {
     if (request.amount < min_withdrawal) return tl::unexpected(ActionRefusal::below_min_withdrawal);
-    if (!is_first_version_ && request.destination == ExternalAddress{}) {
+    if (request.destination == ExternalAddress{}) {
       return tl::unexpected(ActionRefusal::invalid_destination);
     }
     WithdrawalQueue& queue = state_.operators.withdrawals;
-    const bool has_shares = effects_.block->block->version >= 3;
-    if (has_shares ? !queue.has_room_for(index, request.amount) : queue.is_full()) {
+    if (!queue.has_room_for(index, request.amount)) {
       return tl::unexpected(ActionRefusal::withdrawal_queue_full);
     }
     TUVALO_TRY(to_action_result(exchange_.withdraw(index, request.amount)));
@@ -277,7 +258,7 @@ class OrderApplier final : public ActionExecutor {
     const WithdrawalAuthorization authorization{crypto::truncate_bytes<sizeof(WithdrawalId)>(id), request.amount,
                                                 request.destination};
     queue.add(authorization);
-    if (has_shares) ++queue.entry_counts[index];
+    ++queue.entry_counts[index];
     effects_.withdrawals.push_back({touch_account(index), authorization});
     return {};
   }
@@ -345,7 +326,7 @@ class OrderApplier final : public ActionExecutor {
     touched.stealth_keys = account.stealth_keys;
     touched.first_note_index = account.note_count;
     account.note_count += touched.note_count;
-    if (touched.fill_count == 0 || effects_.block->block->version < fill_number_version) return;
+    if (touched.fill_count == 0) return;
     touched.first_fill_number = account.fill_count + 1;
     account.fill_count += touched.fill_count;
   }
@@ -354,7 +335,6 @@ class OrderApplier final : public ActionExecutor {
   exchange::Exchange& exchange_;
   Effects& effects_;
   Height height_;
-  bool is_first_version_;
   uint32_t position_ = 0;           // of the next outcome
   uint32_t first_event_index_ = 0;  // of the next outcome
   std::array<Lookup, batch_size> lookups_;
@@ -371,7 +351,6 @@ void apply_orders(StateData& state, std::span<const Deposit> deposits, OrderSequ
   applier.apply_orders(orders);
   state.exchange.end_block();
   applier.collect_effects();
-  applier.set_padding(orders);
 }
 
 }  // namespace tuvalo::execution

@@ -38,14 +38,12 @@ class RecordApplier {
       context_.result.insurance_deposit = std::exchange(state_.insurance_deposits, {});
     }
     // A market that resumes must not trade at the mark that its pause kept.
-    const bool has_state_change = context_.committee.get_version() >= 3 && !context_.result.market_states.empty();
+    const bool has_state_change = !context_.result.market_states.empty();
     if (has_new_report_ || has_state_change) set_prices();
     return std::move(account_deposits_);
   }
 
  private:
-  bool is_version_1() const { return context_.committee.get_version() == first_protocol_version; }
-
   void apply_report(const PublicKey& signer, const OracleReport& report) {
     const auto member = find_member(context_.committee, signer);
     if (!member || !state_.oracle.add_report(*member, report, freshness_)) return;
@@ -55,10 +53,7 @@ class RecordApplier {
 
   void apply_attestation(const PublicKey& signer, const std::vector<Deposit>& deposits, uint64_t sequence) {
     const auto member = find_member(context_.committee, signer);
-    if (!member || (is_version_1() && std::ranges::any_of(deposits, &Deposit::is_retraction))) return;
-    if (context_.committee.get_version() >= DepositTracker::sequence_version &&
-        !state_.deposits.advance_sequence(signer, sequence))
-      return;
+    if (!member || !state_.deposits.advance_sequence(signer, sequence)) return;
     for (const Deposit& deposit : deposits) {
       if (!state_.deposits.add_attestation(context_.committee, *member, deposit)) continue;
       switch (deposit.target) {
@@ -77,32 +72,24 @@ class RecordApplier {
 
   void apply_version_report(const PublicKey& signer, const VersionReport& report) {
     const auto member = find_member(context_.committee, signer);
-    if (member && !is_version_1()) state_.operators.upgrades.add_report(*member, report, context_.height);
-  }
-
-  // Returns nothing unless `pending_hash` names `pending`.
-  std::optional<ProtocolVersion> find_announced_version(const PendingEpoch& pending, const Hash& pending_hash) const {
-    if (pending_hash == compute_hash(pending)) {
-      return state_.operators.upgrades.choose_next_version(context_.committee, pending.validators);
-    }
-    return std::nullopt;
+    if (member) state_.operators.upgrades.add_report(*member, report, context_.height);
   }
 
   void apply_announcement(const KeyAnnouncement& announcement) {
-    std::optional<PendingEpoch> pending = find_pending_epoch(state_);
-    if (!pending) return;
-    const auto version = find_announced_version(*pending, announcement.statement.pending_hash);
+    std::optional<PendingEpoch>& pending = state_.pending_epoch;
+    if (!pending || announcement.statement.pending_hash != compute_hash(*pending)) return;
     const auto is_valid = [&](const ValidatorSignature& signature) {
       return is_valid_acknowledgement(context_.committee, *pending, announcement.statement, signature);
     };
-    if (!version || announcement.signatures.size() > pending->validators.size() ||
+    if (announcement.signatures.size() > pending->validators.size() ||
         !has_pending_quorum(*pending, announcement.signatures) ||
         !std::ranges::all_of(announcement.signatures, is_valid)) {
       return;
     }
-    state_.next_epoch =
-        EpochInfo{pending->epoch, std::move(pending->validators), announcement.statement.keys, *version};
-    state_.pending_epoch.reset();
+    const ProtocolVersion version =
+        state_.operators.upgrades.choose_next_version(context_.committee, pending->validators);
+    state_.next_epoch = EpochInfo{pending->epoch, std::move(pending->validators), announcement.statement.keys, version};
+    pending.reset();
   }
 
   void apply_evidence(const Evidence& evidence) {
@@ -111,7 +98,7 @@ class RecordApplier {
     const auto penalty = state_.operators.staking.slash(*offender, context_);
     if (!penalty) return;
     state_.insurance_deposits += Money(static_cast<int64_t>(penalty->value));
-    if (context_.committee.get_version() >= 3) state_.operators.governance.remove_voter(*offender);
+    state_.operators.governance.remove_voter(*offender);
   }
 
   void set_prices() {

@@ -67,8 +67,7 @@ class ExecutedChain : public TestChain {
   // Returns the record.
   Bytes attest(ValidatorIndex validator, const std::vector<Deposit>& deposits) {
     const crypto::SigningKey key = make_consensus_key(validator);
-    const uint64_t sequence =
-        state.get_committee()->get_version() < DepositTracker::sequence_version ? 0 : ++attestation_count_;
+    const uint64_t sequence = state.get_committee()->get_version() < 3 ? 0 : ++attestation_count_;
     submit_record(seal_deposits(*keys.find_key(get_epoch()), key.get_public_key(), deposits, random, sequence), key);
     return records_.back();
   }

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "block_io/deposit_seal.hpp"
-#include "execution/deposit_tracker.hpp"
 #include "execution/members.hpp"
 
 namespace tuvalo::execution {
@@ -158,9 +157,9 @@ std::optional<Bytes> DepositAttester::poll_attestation(const State& state, const
   }
   if (deposits.empty()) return std::nullopt;
   // The height keeps the sequence ascending across restarts.
-  if (state.get_committee()->get_version() >= DepositTracker::sequence_version) {
-    sequence_ = std::max(sequence_ + 1, height.value * sequences_per_height);
-  }
+
+  sequence_ = std::max(sequence_ + 1, height.value * sequences_per_height);
+
   return sign_record(state.get_chain_id(), seal_deposits(*key, key_.get_public_key(), deposits, random_, sequence_),
                      key_);
 }

@@ -26,8 +26,7 @@ bool DepositTracker::advance_sequence(const PublicKey& attester, uint64_t sequen
 
 bool DepositTracker::add_attestation(const Committee& committee, ValidatorIndex validator, const Deposit& deposit) {
   if (is_credited(deposit.id)) return false;
-  const bool is_version_1 = committee.get_version() == first_protocol_version;
-  if (!is_version_1) remove_other_attestations(validator, deposit);
+  remove_other_attestations(validator, deposit);
   if (deposit.is_retraction()) return false;
   uint32_t& open_count = open_counts_[validator];
   if (open_count >= max_open_attestation_count && !attesters_.contains(deposit)) return false;
@@ -48,8 +47,8 @@ bool DepositTracker::add_attestation(const Committee& committee, ValidatorIndex 
     entry = attesters_.erase(entry);
   }
   credited_ids_.insert(deposit.id);
-  if (!is_version_1)
-    checksum_pages_[deposit.id / page_id_count][deposit.id % page_id_count] = compute_checksum(deposit);
+
+  checksum_pages_[deposit.id / page_id_count][deposit.id % page_id_count] = compute_checksum(deposit);
   return true;
 }
 

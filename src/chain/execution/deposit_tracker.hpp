@@ -14,12 +14,10 @@ class DepositTracker {
  public:
   // One validator's attestations that wait for a quorum. Past the limit it can only join those that others have opened.
   static constexpr uint32_t max_open_attestation_count = 1 << 18;
-  // The first protocol version whose attestation records have a sequence number.
-  static constexpr protocol::ProtocolVersion sequence_version = 3;
 
   // Returns false unless `sequence` exceeds that of every earlier record of `attester`, so a replay counts for nothing.
   bool advance_sequence(const protocol::PublicKey& attester, uint64_t sequence);
-  // Returns true if this attestation completes the quorum. From version 2 it replaces the validator's earlier
+  // Returns true if this attestation completes the quorum. It replaces the validator's earlier
   // attestation of the id.
   bool add_attestation(const protocol::Committee& committee, protocol::ValidatorIndex validator,
                        const protocol::Deposit& deposit);
@@ -30,7 +28,7 @@ class DepositTracker {
   bool has_open_attestation(protocol::ValidatorIndex validator, uint64_t id) const;
   void remove_non_members(const protocol::Committee& committee);
 
-  TUVALO_FIELDS(credited_ids_, attesters_, open_counts_, since_format<2>, checksum_pages_)
+  TUVALO_FIELDS(credited_ids_, attesters_, open_counts_, checksum_pages_)
   // By consensus key. State encodes it.
   std::map<protocol::PublicKey, uint64_t> last_sequences;
 

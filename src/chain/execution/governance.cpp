@@ -69,8 +69,7 @@ Result<bool> Governance::add_vote(const Committee& committee, ValidatorIndex vot
   if (entry == open_.end()) {
     const auto is_limited = [&](const Proposal& other) {
       const auto* change = std::get_if<SetMarketState>(&other);
-      return committee.get_version() < keyed_proposal_version || change == nullptr ||
-             change->state == MarketState::settled;
+      return change == nullptr || change->state == MarketState::settled;
     };
     const auto has_voted = [&](const OpenProposal& other) {
       return is_limited(other.proposal) && other.vote_expiries.contains(voter);
@@ -83,9 +82,7 @@ Result<bool> Governance::add_vote(const Committee& committee, ValidatorIndex vot
   entry->vote_expiries[voter] = expiry_height;
   // close_older_rivals() tells the order of a voter's votes by their expiries.
   for (OpenProposal& newer : std::span(std::next(entry), open_.end())) {
-    if (committee.get_version() < keyed_proposal_version || is_late_voter_list(newer) ||
-        !are_rivals(newer.proposal, proposal))
-      continue;
+    if (is_late_voter_list(newer) || !are_rivals(newer.proposal, proposal)) continue;
     const auto vote = newer.vote_expiries.find(voter);
     if (vote != newer.vote_expiries.end()) vote->second = std::min(vote->second, expiry_height);
   }

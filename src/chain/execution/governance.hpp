@@ -11,7 +11,7 @@ bool has_quorum(const protocol::Committee& committee, const OpenProposal& entry)
 
 class Governance {
  public:
-  // Per validator. From version 3 it excludes votes to pause, resume or delist, which the market count bounds.
+  // Per validator. It excludes votes to pause, resume or delist, which the market count bounds.
   static constexpr size_t max_open_vote_count = 32;
 
   // Returns whether unexpired votes now come from a quorum of `committee`.

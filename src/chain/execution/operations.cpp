@@ -27,16 +27,6 @@ uint64_t get_delay_blocks(const Proposal& proposal, const ChainParameters& param
   return is_immediate ? 1 : parameters.governance_delay_blocks;
 }
 
-bool has_proposal_kind(ProtocolVersion version, const Proposal& proposal) {
-  if (std::holds_alternative<SetMarket>(proposal) || std::holds_alternative<ChainParameters>(proposal)) {
-    return version < keyed_proposal_version;
-  }
-  if (std::holds_alternative<ChangeMarket>(proposal) || std::holds_alternative<ChangeParameters>(proposal)) {
-    return version >= keyed_proposal_version;
-  }
-  return version > first_protocol_version || proposal.index() < version_1_proposal_kind_count;
-}
-
 Result<> check_market_capacity(const exchange::Exchange& exchange) {
   if (exchange.get_market_count() < max_market_count) return {};
   return make_error("the limit of {} markets is reached", max_market_count);
@@ -45,12 +35,12 @@ Result<> check_market_capacity(const exchange::Exchange& exchange) {
 // ProposalSchedule::check_effect() checks the values of a ChangeMarket or ChangeParameters.
 Result<> check_proposal(const Staking& staking, const exchange::Exchange& exchange, const Proposal& proposal,
                         ProtocolVersion version) {
-  if (!has_proposal_kind(version, proposal)) {
+  const auto refuse_kind = [&]() -> Result<> {
     return make_error("protocol version {} has no such proposal", version);
-  }
+  };
   return std::visit(
       Overloaded{[&](const AdmitValidator& admission) { return staking.check_admission(admission.operator_key); },
-                 [&](const ChainParameters& parameters) { return validate_parameters(parameters); },
+                 [&](const ChainParameters&) { return refuse_kind(); },
                  [&](const UpgradeProtocol& upgrade) { return check_upgrade(upgrade, version); },
                  [&](const SetMarketState& change) -> Result<> {
                    TUVALO_TRY(exchange.check_market_state(change.market, change.state, change.settlement_price));
@@ -62,17 +52,13 @@ Result<> check_proposal(const Staking& staking, const exchange::Exchange& exchan
                  [&](const ChangeMarket& change) {
                    return find_listed_market(exchange, change.name) ? Result<>() : check_market_capacity(exchange);
                  },
-                 [&](const SetMarket& market) -> Result<> {
-                   TUVALO_TRY(resolve_market(exchange, market.parameters));
-                   return {};
-                 }},
+                 [&](const SetMarket&) { return refuse_kind(); }},
       proposal);
 }
 
 // Whether `proposal` has taken effect for good, after which check_proposal() refuses it.
 bool is_enacted(const Staking& staking, const exchange::Exchange& exchange, const Proposal& proposal,
                 ProtocolVersion version) {
-  if (version < keyed_proposal_version) return false;
   if (const auto* admission = std::get_if<AdmitValidator>(&proposal)) {
     const Operator* entry = staking.find_operator(admission->operator_key);
     return entry != nullptr && (entry->status == ValidatorStatus::active || entry->status == ValidatorStatus::jailed);
@@ -108,9 +94,8 @@ std::optional<Proposal> find_replaced_resumption(const ProposalSchedule& schedul
 
 void pass_proposal(OperatorState& state, const Proposal& proposal, const exchange::Exchange& exchange,
                    StakingContext& context) {
-  const ProtocolVersion version = context.committee.get_version();
   const auto* change = std::get_if<SetMarketState>(&proposal);
-  if (version >= keyed_proposal_version && change != nullptr) {
+  if (change != nullptr) {
     if (change->state == MarketState::paused) {
       // A vote to resume that precedes a pause does not count against it.
       state.governance.close_proposal(SetMarketState{change->market, MarketState::trading});
@@ -121,23 +106,21 @@ void pass_proposal(OperatorState& state, const Proposal& proposal, const exchang
       state.governance.close_proposal(*resumption);
     }
   }
-  if (version >= keyed_proposal_version) state.governance.close_older_rivals(proposal);
+  state.governance.close_older_rivals(proposal);
   state.governance.close_proposal(proposal);
   ScheduledProposal passed = schedule_proposal(proposal, context);
-  const bool changes_announced_price = version >= keyed_proposal_version && change != nullptr &&
-                                       change->state == MarketState::settled &&
+  const bool changes_announced_price = change != nullptr && change->state == MarketState::settled &&
                                        (change->settlement_price != Price() ||
                                         find_settlement_price(state.schedule.get_entries(), change->market) != Price());
   if (const auto* admission = std::get_if<AdmitValidator>(&proposal)) {
     state.staking.admit(admission->operator_key, context);
   } else {
-    state.schedule.add_proposal(passed, exchange, version);
+    state.schedule.add_proposal(passed, exchange);
   }
   if (changes_announced_price) {
     const auto announce_price = [&](MarketState market_state) {
       state.schedule.add_proposal(
-          {context.height + 1, SetMarketState{change->market, market_state, change->settlement_price}}, exchange,
-          version);
+          {context.height + 1, SetMarketState{change->market, market_state, change->settlement_price}}, exchange);
     };
     // The delisting waits for the end of a pause, but the reserve must not.
     if (state.schedule.is_paused(change->market, exchange)) announce_price(MarketState::paused);
@@ -170,20 +153,15 @@ Result<> cast_vote(OperatorState& state, const Operator& voter, const Proposal& 
       voter.status == ValidatorStatus::slashed) {
     return make_error("the operator has no vote in epoch {}", context.committee.get_epoch());
   }
-  const ProtocolVersion version = context.committee.get_version();
-  bool is_late = false;
-  if (version >= keyed_proposal_version) {
-    is_late = TUVALO_TRY(take_late_vote(state, *voter.index, proposal, exchange, context));
-    const auto version_2_proposal = state.schedule.find_version_2_proposal(proposal, context.parameters, exchange);
-    if (version_2_proposal && !is_late) state.governance.transfer_votes(*version_2_proposal, proposal);
-  }
+  const bool is_late = TUVALO_TRY(take_late_vote(state, *voter.index, proposal, exchange, context));
+  const auto version_2_proposal = state.schedule.find_version_2_proposal(proposal, context.parameters, exchange);
+  if (version_2_proposal && !is_late) state.governance.transfer_votes(*version_2_proposal, proposal);
   const bool has_passed =
       !is_late && TUVALO_TRY(state.governance.add_vote(context.committee, *voter.index, proposal, expiry_height));
   context.result.staking_events.push_back({StakingEventKind::voted, crypto::derive_account_id(voter.key), voter.index});
   const auto* change = std::get_if<SetMarketState>(&proposal);
   const bool is_settlement = change != nullptr && change->state == MarketState::settled;
-  if (is_late || (is_settlement && version >= keyed_proposal_version))
-    state.governance.remove_rival_votes(*voter.index, proposal);
+  if (is_late || is_settlement) state.governance.remove_rival_votes(*voter.index, proposal);
   // A resumption is the only rival of a pause.
   if (is_late && change != nullptr && find_replaced_resumption(state.schedule, proposal, exchange))
     state.governance.remove_rival_votes(*voter.index, SetMarketState{change->market, MarketState::paused});
@@ -228,7 +206,7 @@ Result<> apply_request(OperatorState& state, const PublicKey& operator_key, cons
         return cast_vote(state, *entry, vote.proposal, request.expiry_height, exchange, context);
       },
       [&](const Withdraw& withdraw) -> Result<> {
-        if (version > first_protocol_version && withdraw.destination == ExternalAddress{}) {
+        if (withdraw.destination == ExternalAddress{}) {
           return make_error("the destination is the zero address");
         }
         if (state.withdrawals.is_full()) return make_error("the withdrawal queue is full; retry in a few seconds");
@@ -240,15 +218,14 @@ Result<> apply_request(OperatorState& state, const PublicKey& operator_key, cons
       [&](const auto& operation) -> Result<> { return state.staking.apply(operator_key, operation, context); }};
   TUVALO_TRY(std::visit(visitor, request.operation));
   // A candidate that leaves may join again, with other keys and another bond.
-  if (version >= keyed_proposal_version && std::holds_alternative<Leave>(request.operation))
-    state.governance.close_proposal(AdmitValidator{operator_key});
+  if (std::holds_alternative<Leave>(request.operation)) state.governance.close_proposal(AdmitValidator{operator_key});
   state.staking.count_request(operator_key, request);
   return {};
 }
 
 void recount_votes(OperatorState& state, const exchange::Exchange& exchange, StakingContext& context) {
   const ProtocolVersion version = context.committee.get_version();
-  if (version < keyed_proposal_version) return;
+
   const auto can_pass = [&](const OpenProposal& entry) {
     return has_quorum(context.committee, entry) && check_proposal(state.staking, exchange, entry.proposal, version) &&
            state.schedule.check_effect(schedule_proposal(entry.proposal, context), context.parameters, exchange)

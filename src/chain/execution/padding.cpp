@@ -2,9 +2,8 @@
 
 namespace tuvalo::execution {
 
-size_t compute_padded_count(size_t real_count, bool has_orders, const crypto::Hash& noise) {
+size_t compute_padded_count(size_t real_count, const crypto::Hash& noise) {
   const auto words = std::bit_cast<std::array<uint64_t, 4>>(noise);
-  if (real_count == 0 && !has_orders && words[0] % idle_cover_blocks != 0) return 0;
   const size_t max_dummy_count = min_padded_count / 2 + real_count / 32;
   return std::max(min_padded_count, real_count + words[1] % (max_dummy_count + 1));
 }

@@ -6,12 +6,10 @@
 namespace tuvalo::execution {
 
 // Every block shows `min_padded_count` as long as it has at most half as many. Busier blocks add secret noise that
-// grows with the count. In protocol versions 1 and 2, an idle block shows none, apart from a secret one in
-// `idle_cover_blocks`.
+// grows with the count. An empty block would show by contrast when a stop, a liquidation or a dead-man switch fires.
 inline constexpr size_t min_padded_count = 32;
-inline constexpr uint64_t idle_cover_blocks = 128;
 
 // `noise` is secret, uniform and used for one count of one block.
-size_t compute_padded_count(size_t real_count, bool has_orders, const crypto::Hash& noise);
+size_t compute_padded_count(size_t real_count, const crypto::Hash& noise);
 
 }  // namespace tuvalo::execution

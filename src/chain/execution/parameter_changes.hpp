@@ -5,9 +5,6 @@
 
 namespace tuvalo::execution {
 
-// The first protocol version whose proposals name keys, and never undo a newer proposal.
-inline constexpr protocol::ProtocolVersion keyed_proposal_version = 3;
-
 // Every key with its value. A market's name and tiers are not among them.
 protocol::ParameterValues list_values(protocol::ChainParameters parameters);
 protocol::ParameterValues list_values(protocol::MarketParameters parameters);

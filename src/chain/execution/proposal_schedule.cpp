@@ -166,21 +166,10 @@ void ProposalSchedule::add_state_change(Height effective_height, const SetMarket
   entries_.push_back({effective_height, change});
 }
 
-void ProposalSchedule::add_proposal(const ScheduledProposal& passed, const exchange::Exchange& exchange,
-                                    ProtocolVersion version) {
+void ProposalSchedule::add_proposal(const ScheduledProposal& passed, const exchange::Exchange& exchange) {
   const auto* change = std::get_if<SetMarketState>(&passed.proposal);
-  if (change == nullptr || version < keyed_proposal_version) return entries_.push_back(passed);
+  if (change == nullptr) return entries_.push_back(passed);
   add_state_change(passed.effective_height, *change, exchange);
-}
-
-void ProposalSchedule::suspend_paused_settlements(const exchange::Exchange& exchange) {
-  for (const ScheduledProposal& entry : entries_) {
-    const auto* change = std::get_if<SetMarketState>(&entry.proposal);
-    if (change == nullptr || change->state != MarketState::settled) continue;
-    const bool uses_kept_mark =
-        change->settlement_price.value == 0 && exchange.get_market_status(change->market).state == MarketState::paused;
-    if (uses_kept_mark || is_paused(change->market, exchange)) suspended_settlements.insert(change->market);
-  }
 }
 
 void ProposalSchedule::on_price_reported(MarketId market, const exchange::Exchange& exchange) {
@@ -190,13 +179,11 @@ void ProposalSchedule::on_price_reported(MarketId market, const exchange::Exchan
   }
 }
 
-std::vector<Proposal> ProposalSchedule::take_due_proposals(Height height, const exchange::Exchange& exchange,
-                                                           ProtocolVersion version) {
+std::vector<Proposal> ProposalSchedule::take_due_proposals(Height height, const exchange::Exchange& exchange) {
   std::vector<size_t> due_indexes;
   const auto is_closure = [&](const Proposal& proposal) {
     const auto* change = std::get_if<SetMarketState>(&proposal);
-    return version >= keyed_proposal_version && change != nullptr &&
-           (change->state == MarketState::delisted || change->state == MarketState::settled);
+    return change != nullptr && (change->state == MarketState::delisted || change->state == MarketState::settled);
   };
   const auto is_suspended = [&](const SetMarketState& closure) {
     return closure.state == MarketState::delisted ? is_paused(closure.market, exchange)
@@ -214,7 +201,7 @@ std::vector<Proposal> ProposalSchedule::take_due_proposals(Height height, const 
   // A settlement may have passed, or replaced another, since a delisting was scheduled.
   for (Proposal& proposal : due) {
     auto* change = std::get_if<SetMarketState>(&proposal);
-    if (version >= keyed_proposal_version && change != nullptr && change->state == MarketState::delisted)
+    if (change != nullptr && change->state == MarketState::delisted)
       change->settlement_price = find_settlement_price(entries_, change->market);
   }
   // A closure follows the resumption that it has waited for.
@@ -229,7 +216,7 @@ Result<bool> ProposalSchedule::check_effect(const ScheduledProposal& candidate, 
     return !contains_proposal(proposal);
   }
   ProposalSchedule trial = *this;
-  trial.add_proposal(candidate, exchange, keyed_proposal_version);
+  trial.add_proposal(candidate, exchange);
   if (const auto* change = std::get_if<SetMarketState>(&proposal)) {
     const bool is_delisted = exchange.get_market_status(change->market).state == MarketState::delisted &&
                              !contains_proposal(SetMarketState{change->market, MarketState::trading});

@@ -1,4 +1,4 @@
-// Holds passed proposals until they take effect. From protocol version 3, none undoes a newer one or ends a pause.
+// Holds passed proposals until they take effect. None undoes a newer one or ends a pause.
 #pragma once
 
 #include <set>
@@ -13,15 +13,11 @@ class ProposalSchedule {
   // In the order in which they passed.
   const std::vector<protocol::ScheduledProposal>& get_entries() const { return entries_; }
 
-  void add_proposal(const protocol::ScheduledProposal& passed, const exchange::Exchange& exchange,
-                    protocol::ProtocolVersion version);
-  // For the first block of version 3. Version 2 does not record whether a settlement passed before its market's pause.
-  void suspend_paused_settlements(const exchange::Exchange& exchange);
+  void add_proposal(const protocol::ScheduledProposal& passed, const exchange::Exchange& exchange);
   // Call it when a quorum has fresh reports for `market`.
   void on_price_reported(protocol::MarketId market, const exchange::Exchange& exchange);
   // In the order in which they apply.
-  std::vector<protocol::Proposal> take_due_proposals(protocol::Height height, const exchange::Exchange& exchange,
-                                                     protocol::ProtocolVersion version);
+  std::vector<protocol::Proposal> take_due_proposals(protocol::Height height, const exchange::Exchange& exchange);
 
   // Whether `candidate` asks for anything that is neither in force nor scheduled. Fails if, together with the scheduled
   // proposals, it gives invalid parameters at any height.

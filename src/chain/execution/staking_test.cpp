@@ -257,7 +257,8 @@ TEST_F(StakingTest, AWithdrawalToTheZeroAddressIsRefused) {
 
 TEST_F(StakingTest, ANewChainStartsOnTheVersionOfItsGenesis) {
   EXPECT_EQ(chain.get_epoch(), Epoch(1));
-  EXPECT_EQ(chain.state.get_committee()->get_version(), 3);
+  EXPECT_EQ(chain.state.get_committee()->get_version(), latest_protocol_version);
+  EXPECT_FALSE(State::create(chain.genesis)->is_frozen());
 }
 
 class Version2StakingTest : public StakingTest {
@@ -317,7 +318,7 @@ TEST_F(Version1StakingTest, TheRecordsOfVersion2HaveNoEffect) {
   EXPECT_EQ(get_operator(0).balance, Stake());
 }
 
-TEST_F(Version1StakingTest, TheEpochEndsAsSoonAsAQuorumDealsForVersion2) {
+TEST_F(Version1StakingTest, TheEpochEndsAsSoonAsAQuorumDealsForVersion4) {
   chain.run_to_next_epoch();
   EXPECT_EQ(chain.state.get_committee()->get_version(), 1);
   EXPECT_GT(chain.state.get_height(), Height(90));
@@ -325,7 +326,7 @@ TEST_F(Version1StakingTest, TheEpochEndsAsSoonAsAQuorumDealsForVersion2) {
   chain.run_blocks(min_epoch_blocks);
   chain.dealer_version = latest_protocol_version;
   chain.run_blocks(2);
-  EXPECT_EQ(chain.state.get_committee()->get_version(), 2);
+  EXPECT_EQ(chain.state.get_committee()->get_version(), 4);
 
   chain.dealer_version = first_protocol_version;
   chain.run_blocks(150);

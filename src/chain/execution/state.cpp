@@ -33,6 +33,14 @@ void State::migrate() {
     data_->value = migrate_state(std::move(*old_state));
 }
 
+bool State::is_frozen() const { return std::holds_alternative<frozen::StateData>(data_->value); }
+
+State State::copy_and_migrate() const {
+  State copy = *this;
+  copy.migrate();
+  return copy;
+}
+
 Effects State::run_block(Effects effects) {
   if (effects.block->block->version > last_frozen_version) migrate();
   return std::visit([&](auto& data) { return apply_block(data, std::move(effects)); }, data_->value);
@@ -82,31 +90,22 @@ std::optional<PendingEpoch> State::get_pending_epoch() const {
 }
 
 std::optional<AccountView> State::get_account_summary(const AccountId& account) const {
-  return std::visit(
-      [&](const auto& data) -> std::optional<AccountView> {
-        const auto index = data.accounts.find_index(account);
-        return index ? std::optional(data.exchange.get_account_summary(*index)) : std::nullopt;
-      },
-      data_->value);
+  if (is_frozen()) return copy_and_migrate().get_account_summary(account);
+  const auto index = std::get<StateData>(data_->value).accounts.find_index(account);
+  return index ? std::optional(get_exchange().get_account_summary(*index)) : std::nullopt;
 }
 
 std::vector<std::pair<ClientOrderId, ClientOrderId>> State::list_used_id_runs(const AccountId& account) const {
-  return std::visit(
-      [&](const auto& data) -> std::vector<std::pair<ClientOrderId, ClientOrderId>> {
-        const auto index = data.accounts.find_index(account);
-        if (!index) return {};
-        return data.exchange.list_used_id_runs(*index);
-      },
-      data_->value);
+  if (is_frozen()) return copy_and_migrate().list_used_id_runs(account);
+  const auto index = std::get<StateData>(data_->value).accounts.find_index(account);
+  if (!index) return {};
+  return get_exchange().list_used_id_runs(*index);
 }
 
 std::optional<AccountView> State::get_account_view(const AccountId& account) const {
-  return std::visit(
-      [&](const auto& data) -> std::optional<AccountView> {
-        const auto index = data.accounts.find_index(account);
-        return index ? std::optional(data.exchange.get_account_view(*index)) : std::nullopt;
-      },
-      data_->value);
+  if (is_frozen()) return copy_and_migrate().get_account_view(account);
+  const auto index = std::get<StateData>(data_->value).accounts.find_index(account);
+  return index ? std::optional(get_exchange().get_account_view(*index)) : std::nullopt;
 }
 
 std::optional<std::vector<AuthorizeKey>> State::get_trade_keys(const AccountId& account) const {

@@ -5,6 +5,7 @@
 
 #include "block_io/effects.hpp"
 #include "exchange/exchange.hpp"
+#include "execution/open_block.hpp"
 #include "execution/staking_view.hpp"
 
 namespace tuvalo::execution {
@@ -37,7 +38,11 @@ class State {
   const std::optional<protocol::EpochInfo>& get_next_epoch() const;
   std::optional<protocol::PendingEpoch> get_pending_epoch() const;
 
-  // Private reads. The first two return nothing for an unregistered account.
+  // Whether the last block has a protocol version of the library `frozen`.
+  bool is_frozen() const;
+
+  // Private reads. The first two return nothing for an unregistered account. On a frozen state, each of the first three
+  // migrates a copy of the whole state, so a node must not serve them.
   std::optional<protocol::AccountView> get_account_view(const protocol::AccountId& account) const;
   // The view without its open orders.
   std::optional<protocol::AccountView> get_account_summary(const protocol::AccountId& account) const;
@@ -87,6 +92,7 @@ class State {
   struct Data;
 
   Effects run_block(Effects effects);
+  State copy_and_migrate() const;
 
   std::unique_ptr<Data> data_;
 };

@@ -82,6 +82,7 @@ void encode_state(Encoder& encoder, const StateData& state) {
 void decode_state(Decoder& decoder, StateData& state) {
   auto info = decoder.read<EpochInfo>();
   decoder.read(state);
+  if (decoder.get_format_version() < state_format) decoder.read<Height>();  // frozen::StateData::last_padded_height
   state.accounts.decode_fill_counts(decoder);
   auto fields = get_trailing_fields(state);
   decoder.read(fields);

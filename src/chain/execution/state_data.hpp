@@ -35,10 +35,9 @@ struct StateData {
   exchange::Exchange exchange;
   OrderSequencer sequencer;
   StreamTable streams;
-  protocol::Height last_padded_height;  // of the last block that can hold an outcome of an order carried so far
   TUVALO_FIELDS(chain_id, snapshot_blocks, parameters, cursor, time_ms, pending_epoch, next_epoch, operators,
                 evidence_window, oracle, deposits, unpaid_fees, insurance_deposits, replay_window, accounts, exchange,
-                since_format<2>, sequencer, streams, last_padded_height)
+                sequencer, streams)
 };
 
 inline constexpr uint32_t state_format = 4;
@@ -56,7 +55,7 @@ void decode_state(Decoder& decoder, StateData& state);
 // The validator set that waits for its key.
 inline std::optional<protocol::PendingEpoch> find_pending_epoch(const StateData& state) { return state.pending_epoch; }
 
-// The orders that one block executes, in that order. In version 1: one for each of its envelopes.
+// The orders that one block executes, in that order.
 using OrderSequence = std::span<const OpenedOrder* const>;
 
 // The steps of one block, in this order. Each reports to `effects`, whose `block` is set.

@@ -159,7 +159,6 @@ void StreamTable::forget_cancels(AccountIndex account) {
   }
 }
 
-// Without room, a stream of version 2 gives up the missing actions rather than those that have arrived.
 void StreamTable::release_excess_actions(ActionExecutor& executor) {
   std::vector<std::pair<size_t, AccountIndex>> loads;
   loads.reserve(waiting_accounts_.size());
@@ -169,11 +168,7 @@ void StreamTable::release_excess_actions(ActionExecutor& executor) {
   }
   std::ranges::sort(loads, std::greater());
   for (auto load = loads.begin(); load != loads.end() && waiting_count_ > max_waiting_action_count; ++load) {
-    if (version_ > 2) {
-      forget_cancels(load->second);
-    } else {
-      release_due_actions(load->second, Height(UINT64_MAX), executor);
-    }
+    forget_cancels(load->second);
   }
 }
 

@@ -19,9 +19,9 @@ inline constexpr size_t max_waiting_action_count = 131'072;
 
 // The account key may open twice as many streams, so trade keys cannot keep it from revoking them.
 size_t compute_max_stream_count(bool is_account_key, bool is_funded);
-// Past max_waiting_action_count, the accounts with the most waiting actions per unit of weight skip their gaps.
-// From version 3 they only forget their executed cancels, because a skipped action may be promised. The other waiting
-// actions are those of the last max_stream_wait_blocks blocks.
+// Past max_waiting_action_count, the accounts with the most waiting actions per unit of weight forget their executed
+// cancels. They skip no gap, because a skipped action may be promised. The other waiting actions are those of the last
+// max_stream_wait_blocks blocks.
 size_t compute_waiting_weight(bool is_funded, protocol::Money balance);
 
 // An action whose signer was authorized for `account` on arrival.
@@ -46,10 +46,7 @@ class ActionExecutor {
 
 class StreamTable {
  public:
-  void begin_block(protocol::Height height, protocol::ProtocolVersion version) {
-    height_ = height;
-    version_ = version;
-  }
+  void begin_block(protocol::Height height) { height_ = height; }
   // Executes, refuses or keeps `action`, which must have a stream position, and executes the actions that it releases.
   void add_action(const ActionRef& action, ActionExecutor& executor);
   // Executes the actions whose wait ends with this block.
@@ -115,7 +112,6 @@ class StreamTable {
   std::vector<AccountStreams> accounts_;  // Up to the highest index that has had a stream.
 
   // Of the current block, and not part of the state.
-  protocol::ProtocolVersion version_ = 0;
   std::vector<StreamGap> new_gaps_;
 
   // Derived from `accounts_`.

@@ -5,7 +5,6 @@ namespace tuvalo::execution {
 using namespace protocol;
 
 Upgrades::Upgrades(const Genesis& genesis) {
-  if (genesis.protocol_version <= first_approved_version) return;
   approved_version_ = genesis.protocol_version;
   for (size_t index = 0; index < genesis.validators.size(); ++index) {
     reports_.emplace(index, VersionReport{Height(0), approved_version_});

@@ -272,11 +272,7 @@ void add_vote_commands(Command& group) {
   Command& market = group.add_command("market", "Vote to list a market, or to change the one with its name");
   auto& market_path = market.create_state<Path>();
   market.add_option("--file", market_path, "TOML with the keys of one [[markets]] table of a genesis").require();
-  set_vote(market, [&](ChainSession& session) -> Result<Proposal> {
-    const ProtocolVersion version = TUVALO_TRY(fetch_protocol_version(session));
-    return operator_tools::read_market_proposal(market_path, version,
-                                                TUVALO_TRY(operator_tools::fetch_markets(session.get_client())));
-  });
+  set_vote(market, [&](ChainSession&) { return operator_tools::read_market_proposal(market_path); });
 
   add_market_state_command(group, "pause", MarketState::paused, "Vote to let a market take only cancels, at once");
   add_market_state_command(group, "resume", MarketState::trading,
@@ -292,9 +288,7 @@ void add_vote_commands(Command& group) {
   Command& chain = group.add_command("parameters", "Vote to change the chain's parameters");
   auto& chain_path = chain.create_state<Path>();
   chain.add_option("--file", chain_path, "TOML with the keys to change, as in [parameters] of a genesis").require();
-  set_vote(chain, [&](ChainSession& session) -> Result<Proposal> {
-    return operator_tools::read_parameters_proposal(chain_path, TUVALO_TRY(session.fetch_staking_view()));
-  });
+  set_vote(chain, [&](ChainSession&) { return operator_tools::read_parameters_proposal(chain_path); });
 }
 
 }  // namespace

@@ -20,23 +20,16 @@ void bind_values(launch::TomlSchema& schema, const ParameterValues& defaults, Pa
 
 }  // namespace
 
-Result<Proposal> read_parameters_proposal(const launch::Path& path, const execution::StakingView& view) {
+Result<Proposal> read_parameters_proposal(const launch::Path& path) {
   ChangeParameters change;
   TUVALO_TRY(launch::read_toml_file(path, [&](launch::TomlSchema& schema) {
     bind_values(schema, execution::list_values(ChainParameters()), change.values);
   }));
   if (change.values.empty()) return make_error("{} has no key to change", path.string());
-  if (view.epoch.get_version() >= execution::keyed_proposal_version) return change;
-  // The proposal holds every parameter, so it must not undo one that has passed and waits.
-  ChainParameters parameters = view.parameters;
-  for (const ScheduledProposal& scheduled : view.scheduled_proposals) {
-    if (const auto* passed = std::get_if<ChainParameters>(&scheduled.proposal)) parameters = *passed;
-  }
-  return TUVALO_TRY(execution::apply_change(parameters, change));
+  return change;
 }
 
-Result<Proposal> read_market_proposal(const launch::Path& path, ProtocolVersion version,
-                                      std::span<const MarketView> markets) {
+Result<Proposal> read_market_proposal(const launch::Path& path) {
   ChangeMarket change;
   TUVALO_TRY(launch::read_toml_file(path, [&](launch::TomlSchema& schema) {
     schema.require("name", change.name);
@@ -51,12 +44,7 @@ Result<Proposal> read_market_proposal(const launch::Path& path, ProtocolVersion 
     for (const auto& tier : tiers) change.tiers->push_back(*tier);
   }));
   if (change.values.empty() && !change.tiers) return make_error("{} has no key to change", path.string());
-  if (version >= execution::keyed_proposal_version) return change;
-  std::optional<MarketParameters> listed;
-  for (const MarketView& market : markets) {
-    if (market.parameters.name == change.name) listed = market.parameters;
-  }
-  return SetMarket{TUVALO_TRY(execution::apply_change(listed, change))};
+  return change;
 }
 
 }  // namespace tuvalo::operator_tools

@@ -97,7 +97,7 @@ void IngressService::read_account(const protocol::AccountId& account, protocol::
                                   ingress::ReadHandler<ingress::ReadResult<protocol::AccountSnapshot>> on_read) {
   auto read = [account, detail, on_read = std::move(on_read)](const execution::State* state,
                                                               bool is_over_quota) -> uint64_t {
-    if (state == nullptr) {
+    if (state == nullptr || state->is_frozen()) {
       on_read(tl::unexpected(is_over_quota ? ReadFailure::over_quota : ReadFailure::unavailable));
       return 0;
     }

@@ -245,17 +245,6 @@ Money Exchange::get_balance(AccountIndex account) const {
   return saturate_money(compute_balance(state_->accounts[account]));
 }
 
-protocol::AccountView Exchange::get_account_summary(AccountIndex account) const {
-  TUVALO_ASSERT(account < get_account_count());
-  return make_account_summary(*state_, account);
-}
-
-protocol::AccountView Exchange::get_account_view(AccountIndex account) const {
-  protocol::AccountView view = get_account_summary(account);
-  view.open_orders = list_open_orders(*state_, account);
-  return view;
-}
-
 Money Exchange::get_collateral(AccountIndex account) const {
   TUVALO_ASSERT(account < get_account_count());
   const Account& owner = state_->accounts[account];
@@ -271,15 +260,6 @@ uint32_t Exchange::get_block_work(AccountIndex account) const {
 
 Money Exchange::get_insurance_fund() const { return saturate_money(state_->treasury.insurance_fund); }
 Money Exchange::get_bad_debt() const { return saturate_money(state_->treasury.bad_debt); }
-std::vector<std::pair<protocol::ClientOrderId, protocol::ClientOrderId>> Exchange::list_used_id_runs(
-    AccountIndex account) const {
-  TUVALO_ASSERT(account < get_account_count());
-  return state_->accounts[account].used_ids.list_runs();
-}
-
-uint64_t Exchange::get_resting_order_count() const { return state_->books.get_order_count(); }
-
-Totals Exchange::compute_totals() const { return exchange::compute_totals(*state_); }
 
 void Exchange::encode_to(Encoder& encoder) const {
   crypto::Hasher hasher;
@@ -301,12 +281,6 @@ void Exchange::decode_from(Decoder& decoder) {
   }
   compute_shortfalls(*state);
   state_ = std::move(state);
-}
-
-FixedBytes<32> Exchange::compute_state_hash() const {
-  crypto::Hasher hasher;
-  encode_state(*state_, [&](ByteView part) { hasher.update(part); });
-  return hasher.finish();
 }
 
 }  // namespace tuvalo::frozen::exchange

@@ -106,29 +106,18 @@ class Exchange {
   const protocol::MarketParameters& get_market_parameters(protocol::MarketId market) const;
   protocol::MarketStatus get_market_status(protocol::MarketId market) const;
   protocol::Money get_balance(AccountIndex account) const;
-  // The view without `open_orders`, whose cost does not depend on the number of orders.
-  protocol::AccountView get_account_summary(AccountIndex account) const;
-  protocol::AccountView get_account_view(AccountIndex account) const;
-  // The first and last id of each run of remembered client order ids.
-  std::vector<std::pair<protocol::ClientOrderId, protocol::ClientOrderId>> list_used_id_runs(
-      AccountIndex account) const;
   // Cross equity plus isolated margin, never negative. It backs the account's state and its share of a block's work.
   protocol::Money get_collateral(AccountIndex account) const;
   // The work that the account's actions caused since begin_block(), refused or not. A plain action costs 1, and so does
   // each resting order that it visits or cancels in bulk.
   uint32_t get_block_work(AccountIndex account) const;
 
-  uint64_t get_resting_order_count() const;
   protocol::Money get_insurance_fund() const;
   protocol::Money get_bad_debt() const;
-  // Visits every account.
-  Totals compute_totals() const;
 
   void encode_to(Encoder& encoder) const;
   // Fails `decoder` unless the state is canonical, within limits, and conserves positions and money.
   void decode_from(Decoder& decoder);
-  // SHA-256 of the encoding.
-  FixedBytes<32> compute_state_hash() const;
 
  private:
   std::unique_ptr<State> state_;

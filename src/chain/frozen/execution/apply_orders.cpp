@@ -1,4 +1,3 @@
-#include "frozen/execution/input_filter.hpp"
 #include "frozen/execution/state_data.hpp"
 #include "protocol/hashed_ids.hpp"
 #include "util/assert.hpp"
@@ -20,7 +19,7 @@ ActionResult to_action_result(const exchange::TradingResult& result) {
 
 bool exists_in_first_version(const AccountAction& action) {
   const auto* trading = std::get_if<TradingAction>(&action.operation);
-  return action.stream.sequence == 0 && (trading == nullptr || get_first_version(*trading) == first_protocol_version);
+  return action.stream.sequence == 0 && (trading == nullptr || !std::holds_alternative<AmendOrder>(*trading));
 }
 
 class OrderApplier final : public ActionExecutor {
@@ -168,8 +167,7 @@ class OrderApplier final : public ActionExecutor {
 
   void apply_order(const OpenedOrder& order, std::optional<AccountIndex> index) {
     const auto* body = std::get_if<AccountAction>(&order.action.body);
-    if (!order.is_well_formed || !exists_in_version_3(order.action) ||
-        (is_first_version_ && body != nullptr && !exists_in_first_version(*body))) {
+    if (!order.is_well_formed || (is_first_version_ && body != nullptr && !exists_in_first_version(*body))) {
       return add_outcome(order.id, refuse_signer(order.signer, ActionRefusal::malformed_action));
     }
     if (body == nullptr) return add_outcome(order.id, register_account(order));

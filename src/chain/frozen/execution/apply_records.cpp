@@ -1,4 +1,3 @@
-#include "frozen/execution/input_filter.hpp"
 #include "frozen/execution/members.hpp"
 #include "frozen/execution/state_data.hpp"
 #include "util/overloaded.hpp"
@@ -146,9 +145,7 @@ class RecordApplier {
 
 std::vector<Deposit> apply_records(StateData& state, Effects& effects) {
   RecordApplier applier(state, effects.public_result);
-  for (const OpenedRecord& record : effects.block->records) {
-    if (exists_in_version_3(record.record.record)) applier.apply_record(record);
-  }
+  for (const OpenedRecord& record : effects.block->records) applier.apply_record(record);
   return applier.finish();
 }
 

@@ -1,5 +1,7 @@
-#include "execution/settler.hpp"
-#include "execution/sort_by_prefix.hpp"
+#include "block_io/block_result.hpp"
+
+#include "block_io/sort_by_prefix.hpp"
+#include "protocol/note.hpp"
 
 namespace tuvalo::execution {
 
@@ -52,6 +54,18 @@ bool AccountUpdates::is_consistent() const {
     if (updates_[index].compute_leaf_hash() != tree_.get_leaves()[leaf_indexes_[index]]) return false;
   }
   return true;
+}
+
+Result<> check_result(const BlockResult& result) {
+  const ResultHeader& header = result.header;
+  const auto mismatch = [&](std::string_view part) {
+    return make_error("the {} of height {} do not match its result header", part, header.height);
+  };
+  if (compute_hash(result.public_result) != header.public_hash) return mismatch("public effects");
+  if (compute_output_root(result.outputs) != header.output_root) return mismatch("stealth outputs");
+  if (result.updates.get_root() != header.update_root || !result.updates.is_consistent())
+    return mismatch("account updates");
+  return {};
 }
 
 }  // namespace tuvalo::execution

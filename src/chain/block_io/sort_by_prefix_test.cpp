@@ -1,4 +1,4 @@
-#include "execution/sort_by_prefix.hpp"
+#include "block_io/sort_by_prefix.hpp"
 
 #include <gtest/gtest.h>
 
