@@ -26,10 +26,8 @@ Money compute_available_balance(const AccountView& account, const Markets& marke
   return std::max(Money(0), account.cross_equity - account.initial_margin);
 }
 
-// Isolated margin counts as used.
-Money compute_used_margin(const AccountView& account) {
-  return account.initial_margin + (account.equity - account.cross_equity);
-}
+// The margin balance is net of unsettled funding, and clients expect it to equal the wallet balance plus these profits.
+Money compute_net_profit(const PositionView& position) { return position.unrealized_pnl - position.unsettled_funding; }
 
 Money compute_cross_balance(const AccountView& account) {
   Money balance = account.balance;
@@ -69,8 +67,12 @@ json::object describe_balance_change(const BalanceChange& change, const Markets&
                         {"ps", "BOTH"}};
     if (position.size == Size()) {
       fields["up"] = format_money(Money());
-    } else if (const auto mark = change.mark_prices.find(position.market); mark != change.mark_prices.end()) {
-      fields["up"] = format_money(compute_notional(mark->second, position.size, market) - cost);
+    } else if (const auto found = change.views.find(position.market); found != change.views.end()) {
+      // If a later fill has changed the position, that fill has settled its funding and has an event of its own.
+      const PositionView& view = found->second;
+      const bool is_current = view.size == position.size && view.entry_notional == position.entry_notional;
+      fields["up"] = format_money(is_current ? compute_net_profit(view)
+                                             : compute_notional(view.mark_price, position.size, market) - cost);
     }
     if (margins) fields["iw"] = format_money((*margins)[position.market]);
     positions.push_back(std::move(fields));
@@ -167,7 +169,7 @@ void set_account_details(AccountChange& change, const AccountView* account) {
   auto& margins = balance->isolated_margins.emplace();
   for (const PositionView& position : account->positions) {
     margins[position.market] = position.isolated_margin;
-    balance->mark_prices[position.market] = position.mark_price;
+    balance->views[position.market] = position;
     // A checkpoint of format 2 has no positions.
     if (position.market != balance->margin_transfer_market || !balance->positions.empty()) continue;
     balance->positions.emplace_back(PositionUpdate{position.market, position.size, position.entry_notional},
@@ -205,9 +207,13 @@ json::object describe_income(const Income& income, const Market& market) {
 
 json::object describe_balance(const AccountView& account, const Markets& markets, protocol::ProtocolVersion version,
                               uint64_t now_ms) {
-  Money order_margin;
+  Money initial_margin;
+  Money position_margin;
+  Money maintenance_margin;
   for (const PositionView& position : account.positions) {
-    order_margin += position.initial_margin - compute_position_margin(position, markets.get_market(position.market));
+    initial_margin += position.initial_margin;
+    position_margin += compute_position_margin(position, markets.get_market(position.market));
+    maintenance_margin += position.maintenance_margin;
   }
   return {{"asset", settlement_asset},
           {"accountAlias", ""},
@@ -217,10 +223,12 @@ json::object describe_balance(const AccountView& account, const Markets& markets
           {"crossUnPnl", format_money(account.cross_equity - compute_cross_balance(account))},
           {"unrealizedProfit", format_money(account.equity - account.balance)},
           {"marginBalance", format_money(account.equity)},
-          {"initialMargin", format_money(compute_used_margin(account))},
-          {"positionInitialMargin", format_money(compute_used_margin(account) - order_margin)},
-          {"openOrderInitialMargin", format_money(order_margin)},
-          {"maintMargin", format_money(account.maintenance_margin)},
+          {"initialMargin", format_money(initial_margin)},
+          {"positionInitialMargin", format_money(position_margin)},
+          {"openOrderInitialMargin", format_money(initial_margin - position_margin)},
+          {"maintMargin", format_money(maintenance_margin)},
+          {"crossMarginBalance", format_money(account.cross_equity)},
+          {"crossMaintMargin", format_money(account.maintenance_margin)},
           {"availableBalance", format_money(compute_available_balance(account, markets, version))},
           {"maxWithdrawAmount", format_money(account.withdrawable)},
           {"marginAvailable", true},
@@ -245,7 +253,7 @@ json::object describe_account(const AccountView& account, const Markets& markets
   // There is one asset, so each total is that asset's value.
   for (const std::string_view name :
        {"walletBalance", "crossWalletBalance", "crossUnPnl", "unrealizedProfit", "marginBalance", "initialMargin",
-        "positionInitialMargin", "openOrderInitialMargin", "maintMargin"}) {
+        "positionInitialMargin", "openOrderInitialMargin", "maintMargin", "crossMarginBalance", "crossMaintMargin"}) {
     object[fmt::format("total{:c}{}", std::toupper(name.front()), name.substr(1))] = balance.at(name);
   }
   for (const char* name : {"availableBalance", "maxWithdrawAmount"}) object[name] = balance.at(name);
@@ -264,28 +272,30 @@ json::object describe_symbol_settings(const PositionView& position, const Market
 json::object describe_position(const PositionView& position, const Market& market, uint64_t now_ms) {
   const bool is_isolated = position.mode == MarginMode::isolated;
   const Money position_margin = compute_position_margin(position, market);
-  return {{"symbol", market.parameters.name},
-          {"positionSide", "BOTH"},
-          {"positionAmt", format_size(position.size, market)},
-          {"entryPrice", format_average_price(position.entry_notional, position.size, market)},
-          {"markPrice", format_price(position.mark_price, market)},
-          {"notional", format_money(compute_notional(position.mark_price, position.size, market))},
-          {"unRealizedProfit", format_money(position.unrealized_pnl)},
-          {"unrealizedProfit", format_money(position.unrealized_pnl)},
-          {"liquidationPrice", format_price(position.liquidation_price, market)},
-          {"leverage", std::to_string(position.leverage)},
-          {"marginType", get_name(position.mode)},
-          {"isolated", is_isolated},
-          {"isolatedWallet", format_money(position.isolated_margin)},
-          {"isolatedMargin", format_money(is_isolated ? position.isolated_margin + position.unrealized_pnl : Money())},
-          {"initialMargin", format_money(position.initial_margin)},
-          {"positionInitialMargin", format_money(position_margin)},
-          {"openOrderInitialMargin", format_money(position.initial_margin - position_margin)},
-          {"maxNotionalValue", format_money(find_notional_cap(market, position.leverage))},
-          {"isAutoAddMargin", "false"},
-          {"maintMargin", format_money(position.maintenance_margin)},
-          {"marginAsset", settlement_asset},
-          {"updateTime", now_ms}};
+  return {
+      {"symbol", market.parameters.name},
+      {"positionSide", "BOTH"},
+      {"positionAmt", format_size(position.size, market)},
+      {"entryPrice", format_average_price(position.entry_notional, position.size, market)},
+      {"markPrice", format_price(position.mark_price, market)},
+      {"notional", format_money(compute_notional(position.mark_price, position.size, market))},
+      {"unRealizedProfit", format_money(compute_net_profit(position))},
+      {"unrealizedProfit", format_money(compute_net_profit(position))},
+      {"unsettledFunding", format_money(position.unsettled_funding)},
+      {"liquidationPrice", format_price(position.liquidation_price, market)},
+      {"leverage", std::to_string(position.leverage)},
+      {"marginType", get_name(position.mode)},
+      {"isolated", is_isolated},
+      {"isolatedWallet", format_money(position.isolated_margin)},
+      {"isolatedMargin", format_money(is_isolated ? position.isolated_margin + compute_net_profit(position) : Money())},
+      {"initialMargin", format_money(position.initial_margin)},
+      {"positionInitialMargin", format_money(position_margin)},
+      {"openOrderInitialMargin", format_money(position.initial_margin - position_margin)},
+      {"maxNotionalValue", format_money(find_notional_cap(market, position.leverage))},
+      {"isAutoAddMargin", "false"},
+      {"maintMargin", format_money(position.maintenance_margin)},
+      {"marginAsset", settlement_asset},
+      {"updateTime", now_ms}};
 }
 
 }  // namespace tuvalo::gateway

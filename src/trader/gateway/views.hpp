@@ -24,7 +24,7 @@ struct BalanceChange {
   // Empty if they could not be read.
   std::optional<std::map<protocol::MarketId, protocol::Money>> isolated_margins{std::in_place};
   std::optional<protocol::MarketId> margin_transfer_market{};
-  std::map<protocol::MarketId, protocol::Price> mark_prices{};  // No older than the change.
+  std::map<protocol::MarketId, protocol::PositionView> views{};  // No older than the change.
 };
 
 struct AccountChange {
