@@ -29,3 +29,12 @@ position of a gap, `FillNumbers` and `sdk-fill-numbers.test.js`.
 **Cost.** 8 bytes per account in a snapshot, and per update with a fill, and a change of version 3's update format in both SDKs.
 Trade ids are not consecutive before version 3. More than 2^17 notes of one account in one block carry into the next blocks'
 ids, and a journal that resumes in those blocks would number them differently.
+
+## Renumbering after a restore, checked again
+
+A tester's lead said that trades can still get other ids. For rows that release 0.5.0 or later numbered, no way was found: the verifier
+keeps every epoch, so the count of fills starts at the same one, and `gateway_new_journal.test.js` compares the ids of three trades and their incomes across a deleted journal.
+
+For ids of release 0.4.0 there was one. `is_lost_trade_id` knew the limit of the counted ids only from the journal, so a deleted journal took `fromId=57` for a
+cursor before all trades. Once [G43](g43-new-journal-omits-earlier-rows.md) recovers the past, that would have returned every trade again under its new id. If the account traded before
+protocol version 3, a cursor between 1 and its first trade now gets -1007. Test: `CompletenessTest.ANewJournalRefusesACursorThatRelease040MayHaveGiven`.

@@ -47,6 +47,8 @@ test("the name of a forgotten order stays taken, after a restart too", async () 
 test("a new journal sends no named order until the trader acknowledges that the chain has forgotten ids", async () => {
   await stopProcess(gateway);
   await rm(journalDirectory, { recursive: true });
+  // The statement would reveal the order, since it filled.
+  await stopProcess((await devnet.devnet.readNodes()).observers[0]);
   gateway = await devnet.startGateway(0);
   const reply = await waitUntil("the order is answered", async () => {
     const body = await gateway.call("POST", "/fapi/v1/order", ENTRY);

@@ -4,7 +4,7 @@ import { cp, rename, rm } from "node:fs/promises";
 import { dirname, join } from "node:path";
 import { after, before, describe, it } from "node:test";
 
-import { connectTrader, makeOrder, readKeys, timeoutMs } from "../../sdk/typescript/test/support.js";
+import { connectTrader, makeOrder, readKeys, submitUntilSaved, timeoutMs } from "../../sdk/typescript/test/support.js";
 import { waitUntil } from "../harness/devnet.js";
 import { GatewayDevnet, SNAPSHOT_BLOCKS, stopProcess } from "./gateway_devnet.js";
 import { callUntilAnswered } from "./order_testing.js";
@@ -125,18 +125,23 @@ async function retryAfterTheChainForgotTheId() {
   const journal = join(dirname(gateway.config_file), "data/journal");
   const initialLots = await getPositionLots(gateway);
   await cp(journal, `${journal}.old`, { recursive: true });
-  assert.equal((await placeOrder(gateway, "forgotten", "RESULT")).status, "FILLED");
+  const forgotten = await placeOrder(gateway, "forgotten", "RESULT");
+  assert.equal(forgotten.status, "FILLED");
   process.kill(gateway.pid, "SIGKILL");
 
-  // Another client of the account uses scattered ids until the chain has forgotten the gateway's, which exceed 2^62.
+  // Another client of the account uses hashed ids until the chain has forgotten the gateway's.
   const other = await connectTrader({ after() {} }, devnet.devnet, await readKeys(devnet.devnet, 2));
+  // Less collateral backs fewer ids.
+  const amount = (await other.readAccount()).withdrawable - 500_000_000n;
+  const destination = new Uint8Array(32).fill(1);
+  await submitUntilSaved(() => other.submitOperation({ kind: "withdraw", amount, destination }));
   const order = await makeOrder(other, "buy", { timeInForce: "ioc" });
-  let clientOrderId = 0n;
+  let clientOrderId = 2n ** 62n;
   await waitUntil("the chain has forgotten the id", async () => {
     const placeNext = () =>
       other.placeOrder({ ...order, price: order.price / 2n, clientOrderId: (clientOrderId += 1000n) });
     await Promise.all(Array.from({ length: 200 }, () => placeNext().waitUntilFinal(timeoutMs)));
-    return (await other.readAccount()).usedIdRuns.every(({ last }) => last < 2n ** 62n);
+    return (await other.readAccount()).usedIdRuns.every(({ first }) => first !== BigInt(forgotten.chainOrderId));
   }).finally(() => other.close());
   await devnet.pruneUpdates();
   // The statement would reveal the order, since it filled.
@@ -166,7 +171,7 @@ async function retryAfterTheChainForgotTheId() {
 
   await devnet.startValidators();
   await waitUntil("the statement has revealed the order", async () => {
-    return (await gateway.call("GET", "/fapi/v1/order", { origClientOrderId: "forgotten" })).data;
+    return (await gateway.call("GET", "/fapi/v1/order", { origClientOrderId: "forgotten" })).status === "FILLED";
   });
   const retry = { ...ORDER, newClientOrderId: "forgotten", newOrderRespType: "RESULT" };
   assert.equal((await callUntilAnswered(gateway, "POST", "order", retry)).code, -4116);
@@ -198,10 +203,9 @@ describe("a killed gateway", () => {
   it("reports an order that reached no validator as expired", reportDrop);
 });
 
-// From protocol version 3 on, it takes over 10,000 orders of another gateway to make the chain forget an id.
 describe("a killed gateway on a chain that forgets ids", () => {
   before(async () => {
-    devnet = await GatewayDevnet.start("--snapshot-blocks", SNAPSHOT_BLOCKS, "--set-chain", "protocol_version=2");
+    devnet = await GatewayDevnet.start("--snapshot-blocks", SNAPSHOT_BLOCKS);
     await devnet.runTerminal(0, "order place sell 1 BTCUSDC --price 100000");
   });
   after(() => devnet?.stop());

@@ -1,11 +1,10 @@
-// A gateway is restored from a backup that predates a long outage, before and after the chain moves to version 3.
+// A gateway is restored from a backup that predates a long outage.
 import assert from "node:assert/strict";
 import { cp, rm } from "node:fs/promises";
 import { dirname, join } from "node:path";
 import { after, before, test } from "node:test";
 
 import { waitUntil } from "../harness/devnet.js";
-import { fetchJson } from "../harness/observations.js";
 import { assertFields } from "./ccxt_testing.js";
 import { GatewayDevnet, SNAPSHOT_BLOCKS, stopProcess } from "./gateway_devnet.js";
 import { callUntilAnswered, getOrder, placeOrder } from "./order_testing.js";
@@ -61,12 +60,7 @@ async function checkRestore() {
 }
 
 before(async () => {
-  const chainOptions = ["protocol_version=2", "parameters.governance_delay_blocks=50"];
-  devnet = await GatewayDevnet.start(
-    "--snapshot-blocks",
-    SNAPSHOT_BLOCKS,
-    ...chainOptions.flatMap((option) => ["--set-chain", option]),
-  );
+  devnet = await GatewayDevnet.start("--snapshot-blocks", SNAPSHOT_BLOCKS);
   gateway = await devnet.startGateway(0);
   await placeOrder(gateway, "bid", { price: "99900", quantity: "0.050" });
   await fillBid();
@@ -79,18 +73,18 @@ before(async () => {
 });
 after(() => devnet?.stop());
 
-test("trades and incomes of version 2 keep their ids in a restored journal", async () => {
+test("trades and incomes keep their ids in a restored journal", async () => {
   await placeOrder(gateway, "small", { price: "99910" });
   await checkRestore();
 });
 
-test("trades and incomes of version 3 keep their ids, and the trade ids are consecutive", async () => {
-  await devnet.voteWithQuorum("upgrade", "--protocol-version", 3);
-  const stakingUrl = `${devnet.validators[0].http_url}/v1/staking`;
-  await waitUntil("version 3 has started", async () => (await fetchJson(stakingUrl))?.protocol_version === 3);
+test("they keep their ids through a second outage and restore, and the trade ids are consecutive", async () => {
   await placeOrder(gateway, "low", { price: "99800" });
-  const ids = (await checkRestore()).slice(-3);
-  assert.deepEqual(ids, [ids[0], ids[0] + 1, ids[0] + 2]);
+  const ids = await checkRestore();
+  assert.deepEqual(
+    ids,
+    ids.map((_, index) => ids[0] + index),
+  );
 });
 
 test("an order that ended after the pruned updates has its true outcome", async () => {
@@ -107,9 +101,8 @@ test("an order that ended after the pruned updates has its true outcome", async 
   assertFields(order, { status: "CANCELED", origQty: "0.020", executedQty: "0.000" });
 });
 
-test("the statement shows that a resting order filled only if its last fill is of version 3", async () => {
+test("the statement shows that a resting order filled", async () => {
   assertFields(await getOrder(gateway, "bid"), { status: "FILLED", origQty: "0.050", price: "99900.0" });
-  const reply = await gateway.call("GET", "/fapi/v1/order", { origClientOrderId: "small" });
-  assert.equal(reply.code, -1007);
-  assertFields(reply.data, { status: "UNKNOWN", origQty: null, price: null, executedQty: "0.010" });
+  // The backup lacks this order.
+  assertFields(await getOrder(gateway, "small"), { status: "FILLED", origQty: "0.010", price: "99910.0" });
 });

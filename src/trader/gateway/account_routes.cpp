@@ -124,6 +124,16 @@ ApiResult<> get_statement(Services& services, const Parameters& /*parameters*/, 
   return services.statement.read(reply);
 }
 
+// Reads after the reply show the effect of every request that arrived before `time`.
+ApiResult<> wait_for_barrier(Services& services, const Parameters& /*parameters*/, const Reply& reply) {
+  services.account.wait_for_earlier_requests(
+      make_continuation(reply, [reply, time_ms = services.account.get_time_ms()] {
+        reply(json::object{{"time", time_ms}});
+        return ApiResult<>();
+      }));
+  return {};
+}
+
 ApiResult<json::value> acknowledge_outage(Services& services, const Parameters& /*parameters*/) {
   services.account.acknowledge_outage();
   return json::object();
@@ -164,6 +174,7 @@ void add_account_routes(Routes& routes) {
       {"PUT /fapi/v1/listenKey", require_synchronization({Access::api_key, make_query_handler(get_listen_key)})},
       {"DELETE /fapi/v1/listenKey", {Access::api_key, make_query_handler(close_streams)}},
       {"POST /tuvalo/v1/acknowledgeOutage", {Access::signature, make_query_handler(acknowledge_outage)}},
+      {"GET /tuvalo/v1/barrier", {Access::signature, wait_for_barrier}},
       {"GET /tuvalo/v1/statement", {Access::signature, get_statement}},
   });
 }

@@ -83,6 +83,7 @@ Result<> AccountService::open_journal(const Path& directory, const crypto::Secre
   apply(GatewayStarted{previous.chain_id, account_, choose_first_order_id(previous.next_order_id, get_time_us())});
   if (!store_.has_started_numbering()) apply(NumberingStarted{});
   if (!store_.has_chain_row_ids()) apply(ChainRowIdsStarted{});
+  if (store_.needs_earlier_history_gap()) apply(EarlierHistoryMissed{get_time_ms()});
   store_.reserve_indexes();
   return {};
 }
@@ -259,6 +260,23 @@ void AccountService::wait_for_outcome(LocalOrderId id, CompletionHandler on_done
   };
   wait_for_condition(is_settled, [this, on_done = std::move(on_done)](bool has_outcome) {
     on_done(has_outcome ? ApiResult<>() : make_timeout_error());
+  });
+}
+
+void AccountService::wait_for_earlier_requests(CompletionHandler on_done) {
+  const auto wait_for_actions = [this, on_done] {
+    const auto have_outcomes = [this, sequence = store_.get_last_sequence()] {
+      return !store_.has_pending_action_up_to(sequence) && is_synchronized();
+    };
+    wait_for_condition(have_outcomes, [this, on_done](bool is_satisfied) {
+      on_done(is_satisfied ? ApiResult<>() : make_timeout_error());
+    });
+    return ApiResult<>();
+  };
+  wait_for_lost_orders([=, this](const ApiResult<>& checked) {
+    if (!checked) return on_done(checked);
+    enqueue({wait_for_actions,
+             [on_done](const ApiResult<ReplyBody>& failure) { on_done(tl::unexpected(failure.error())); }});
   });
 }
 

@@ -246,6 +246,8 @@ void AccountService::apply_snapshot(const protocol::AccountSnapshot& snapshot) {
     apply(LostOrdersChecked{LostOrders::unprovable});
   }
   apply(AccountLoaded{{snapshot.height, AccountLoaded::View::create(snapshot.view)}, snapshot.height, get_time_us()});
+  // The snapshot can be newer than the last result that the gateway has seen.
+  if (store_.needs_earlier_history_gap()) apply(EarlierHistoryMissed{std::max(head_time_ms_, get_time_ms())});
   sync_journal();
   start_history_recovery();
 }
@@ -254,7 +256,7 @@ void AccountService::start_history_recovery() {
   RecoveryQuery query = RecoveryQuery::create(store_);
   if (query.is_empty()) return;
   if (!environment_.statement.is_configured()) {
-    return spdlog::warn("some fills are unknown; set observer_url and viewer_key_file to read them from the statement");
+    return spdlog::warn("some history is unknown; set observer_url and viewer_key_file to read it from the statement");
   }
   history_recovery_ = std::make_shared<const HistoryRecovery>(
       HistoryRecovery{std::move(query), environment_.clock.get_now() + recovery_wait_timeout});
@@ -282,7 +284,9 @@ void AccountService::finish_history_recovery(const std::shared_ptr<const History
     return environment_.loop.post_after(is_awaited ? urgent_recovery_retry_delay : recovery_retry_delay,
                                         [this, recovery] { read_missed_history(recovery); });
   }
-  apply(make_recovery_record(store_, recovery->query, *entries, *markets_));
+  HistoryRecovered record = make_recovery_record(store_, recovery->query, *entries, *markets_);
+  apply(evict_excess_entries(record, store_));
+  apply(std::move(record));
   history_recovery_.reset();
   sync_journal();
   synchronize();

@@ -30,11 +30,20 @@ Result<SearchResult> find_first_result(api::ApiClient& node, uint64_t time_ms) {
 
 }  // namespace
 
+uint64_t FundingBackfill::get_first_known_time_ms() const {
+  uint64_t time_ms = min_time_ms_;
+  for (const std::set<uint64_t>* times_ms : {&missing_times_ms_, &unavailable_times_ms_}) {
+    if (!times_ms->empty()) time_ms = std::max(time_ms, *times_ms->rbegin() + 1);
+  }
+  return time_ms;
+}
+
 Result<std::vector<FundingRate>> FundingBackfill::read_next_hour(api::ApiClient& node) {
   const uint64_t time_ms = *missing_times_ms_.rbegin();
   const SearchResult search = TUVALO_TRY(find_first_result(node, time_ms));
   const bool is_chain_start = search.first_result && search.first_result->certificate.header.height == Height(1);
   if (!search.has_earlier_block && !is_chain_start) unavailable_times_ms_ = missing_times_ms_;
+  if (is_chain_start) min_time_ms_ = 0;
   missing_times_ms_.erase(time_ms);
   if (!search.has_earlier_block) missing_times_ms_.clear();
   std::vector<FundingRate> rates;

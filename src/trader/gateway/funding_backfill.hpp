@@ -12,10 +12,13 @@ namespace tuvalo::gateway {
 // Blocks on the network. Not thread-safe.
 class FundingBackfill {
  public:
-  // `missing_times_ms` are the starts of the hours to search.
-  explicit FundingBackfill(std::set<uint64_t> missing_times_ms) : missing_times_ms_(std::move(missing_times_ms)) {}
+  // `missing_times_ms` are the starts of the hours to search. Hours before `min_time_ms` are not searched.
+  explicit FundingBackfill(std::set<uint64_t> missing_times_ms, uint64_t min_time_ms = 0)
+      : missing_times_ms_(std::move(missing_times_ms)), min_time_ms_(min_time_ms) {}
 
   bool is_done() const { return missing_times_ms_.empty(); }
+  // The time from which no hour is left to search. Zero if that holds back to the chain's first block.
+  uint64_t get_first_known_time_ms() const;
   // Searches the latest missing hour. After a failure, that hour is still missing.
   [[nodiscard]] Result<std::vector<FundingRate>> read_next_hour(api::ApiClient& node);
   // Makes the hours before the last node's first block missing again, for another node.
@@ -23,6 +26,7 @@ class FundingBackfill {
 
  private:
   std::set<uint64_t> missing_times_ms_;
+  uint64_t min_time_ms_;
   std::set<uint64_t> unavailable_times_ms_;
 };
 

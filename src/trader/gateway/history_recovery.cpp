@@ -37,6 +37,14 @@ std::optional<HistoryRecovered::OrderFills> sum_fills(const Order& order, const 
   return sum.size == size ? std::optional(sum) : std::nullopt;
 }
 
+// The order of `trade`, with an id below all that the store has.
+Order make_earliest_order(const Trade& trade) {
+  return {.terms = {.market = trade.fill.market},
+          .create_time_ms = trade.time_ms,
+          .id = OrderStore::min_order_id,
+          .forced_fill_type = trade.fill.client_order_id ? std::nullopt : std::optional(trade.fill.type)};
+}
+
 }  // namespace
 
 RecoveryQuery RecoveryQuery::create(const OrderStore& store) {
@@ -90,6 +98,45 @@ HistoryRecovered make_recovery_record(const OrderStore& store, const RecoveryQue
     if (const auto sum = sum_fills(order, fills[order.terms.client_order_id], query)) record.orders.push_back(*sum);
   }
   return record;
+}
+
+RowsEvicted evict_excess_entries(HistoryRecovered& record, const OrderStore& store) {
+  std::vector<HistoryRecovered::Entry>& entries = record.entries;
+  size_t first_kept_index = entries.size() - std::min(entries.size(), OrderStore::max_income_count);
+  const std::vector<HistoryGap>& gaps = store.get_history_gaps();
+  // Rows from before counted ones would get higher ids than those, and a bot's cursor would take them for new.
+  const bool precedes_counted_rows = store.has_counted_row_ids() && !gaps.empty() && gaps[0].after_height == Height();
+  const auto is_unlistable = [&](const auto& recovered) {
+    return precedes_counted_rows && gaps[0].contains(recovered.entry.height);
+  };
+  while (first_kept_index < entries.size() && is_unlistable(entries[first_kept_index])) ++first_kept_index;
+  // The store sums the fills of an order that it lacks, so it needs all of them.
+  std::set<std::optional<ClientOrderId>> kept_order_ids;
+  for (const auto& kept : std::span(entries).subspan(first_kept_index))
+    kept_order_ids.insert(find_filled_order_id(kept.entry.note));
+  kept_order_ids.erase(std::nullopt);
+
+  RowsEvicted evicted;
+  std::vector<HistoryRecovered::Entry> kept_entries;
+  for (size_t index = 0; index < entries.size(); ++index) {
+    const HistoryRecovered::Entry& recovered = entries[index];
+    if (index >= first_kept_index ||
+        (!is_unlistable(recovered) && kept_order_ids.contains(find_filled_order_id(recovered.entry.note)))) {
+      kept_entries.push_back(recovered);
+      continue;
+    }
+    for (Income& income : recovered.make_incomes()) {
+      if (is_unlistable(recovered)) income.id = 1;
+      add_evicted_row(evicted.rows, income);
+    }
+    if (std::optional<Trade> trade = recovered.make_trade()) {
+      if (is_unlistable(recovered)) trade->id = 1;
+      add_evicted_row(evicted.rows, *trade);
+      add_evicted_row(evicted.rows, make_earliest_order(*trade));
+    }
+  }
+  entries = std::move(kept_entries);
+  return evicted;
 }
 
 }  // namespace tuvalo::gateway

@@ -25,5 +25,7 @@ struct RecoveryQuery {
 // `entries` are those that `query` selects. The store must have missed no update since `query` was created.
 HistoryRecovered make_recovery_record(const OrderStore& store, const RecoveryQuery& query,
                                       const std::vector<HistoryRecovered::Entry>& entries, const Markets& markets);
+// Removes from `record` the entries that `store` cannot keep, and returns their rows. That bounds the record's size.
+RowsEvicted evict_excess_entries(HistoryRecovered& record, const OrderStore& store);
 
 }  // namespace tuvalo::gateway

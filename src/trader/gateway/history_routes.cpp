@@ -1,6 +1,6 @@
 #include <ranges>
 
-#include "gateway/paging.hpp"
+#include "gateway/completeness.hpp"
 #include "gateway/routes.hpp"
 
 namespace tuvalo::gateway {
@@ -35,45 +35,6 @@ Route make_list_route(json::object (*describe)(const Row&, const Market&), Selec
   return require_synchronization({Access::signature, handler});
 }
 
-// Whether some of the `missing` rows could belong among `rows`.
-template <class Row>
-bool may_lack_rows(const std::vector<Row>& rows, const Page& page, const MissingRows& missing) {
-  if (page.start_time_ms > missing.end_time_ms || page.end_time_ms < missing.start_time_ms) return false;
-  if (page.first_id > missing.max_id) return false;
-  const bool is_full = !rows.empty() && rows.size() == page.row_count;
-  return !is_full || (page.has_start ? rows.back().id > missing.previous_id : rows.front().id < missing.max_id);
-}
-
-// Orders get their ids when they are recovered, so only their times are bounded.
-template <class Row>
-MissingRows locate_missing_rows(const HistoryGap& gap, const OrderStore& store) {
-  MissingRows missing{gap.start_time_ms, gap.end_time_ms};
-  if constexpr (std::is_same_v<Row, Trade>) {
-    missing.previous_id = gap.previous_trade_id;
-    const auto next = std::ranges::upper_bound(store.get_trades(), gap.last_height, {}, &Trade::height);
-    if (next != store.get_trades().end()) missing.max_id = next->id - 1;
-  } else if constexpr (std::is_same_v<Row, Income>) {
-    missing.previous_id = gap.previous_income_id;
-    missing.max_id = compute_first_income_id(compute_first_note_id(gap.last_height + 1)) - 1;
-  }
-  return missing;
-}
-
-// Fails if rows of a history gap could belong among `rows`.
-template <class Row>
-ApiResult<std::vector<Row>> check_completeness(std::vector<Row> rows, const Page& page, const OrderStore& store) {
-  for (const HistoryGap& gap : store.get_history_gaps()) {
-    if (gap.is_acknowledged || !may_lack_rows(rows, page, locate_missing_rows<Row>(gap, store))) continue;
-    return make_api_error(
-        ErrorCode::outcome_unknown,
-        "The rows from time {} to {} are unknown: validators no longer hold those updates. The gateway "
-        "reads them from the statement if it has observer_url and the viewer key. To do without them, "
-        "use a later startTime or POST /tuvalo/v1/acknowledgeOutage.",
-        gap.start_time_ms, gap.end_time_ms);
-  }
-  return rows;
-}
-
 // A cursor need not be any order's id, so an id that matches none stays as it is.
 LocalOrderId resolve_order_id(const OrderStore& store, uint64_t local_or_chain_id) {
   const Order* order = local_or_chain_id != 0 ? store.find_order_by_any_id(local_or_chain_id) : nullptr;
@@ -95,12 +56,19 @@ ApiResult<std::vector<Trade>> select_trades(const OrderStore& store, const Marke
   const uint64_t chain_id = order != nullptr && !order->forced_fill_type ? order->terms.client_order_id : order_id;
   const std::deque<Trade>& trades = store.get_trades();
   const auto first = std::ranges::lower_bound(trades, page.first_id, {}, &Trade::id);
+  const auto is_match = [&](const Trade& trade) {
+    return order_id == 0 || trade.order_id == order_id || trade.order_id == chain_id;
+  };
   std::vector<Trade> rows = page.select<Trade>(first, trades.end(), [&](const Trade& trade) {
-    const bool is_match = order_id == 0 || trade.order_id == order_id || trade.order_id == chain_id;
-    return is_match && page.contains(trade.fill.market, trade.id, trade.time_ms) ? &trade : nullptr;
+    return is_match(trade) && page.contains(trade.fill.market, trade.id, trade.time_ms) ? &trade : nullptr;
   });
-  if (order != nullptr && order->is_filled_notional_known()) return rows;
-  return check_completeness(std::move(rows), page, store);
+  if (order != nullptr && order->is_filled_size_known()) {
+    protocol::Size listed_size;
+    for (const Trade& trade : trades | std::views::filter(is_match)) listed_size += trade.fill.size;
+    if (listed_size == order->filled_size) return rows;
+  }
+  TUVALO_TRY(check_completeness(store, {RowKind::trade}, PageExtent::create(page, rows)));
+  return rows;
 }
 
 ApiResult<std::vector<Income>> select_incomes(const OrderStore& store, const Markets& markets,
@@ -112,11 +80,18 @@ ApiResult<std::vector<Income>> select_incomes(const OrderStore& store, const Mar
         const bool is_match = !type || *type == format_income_type(income.type);
         return is_match && page.contains(income.market, income.id, income.time_ms) ? &income : nullptr;
       });
-  return check_completeness(std::move(rows), page, store);
+  std::vector<RowKind> kinds;
+  const bool is_transfer = type == format_income_type(IncomeType::transfer);
+  if (!is_transfer) kinds.push_back(RowKind::income);
+  // A write-off is an INSURANCE_CLEAR without a market.
+  if (!page.market && (!type || is_transfer || type == format_income_type(IncomeType::insurance_clear)))
+    kinds.push_back(RowKind::transfer);
+  TUVALO_TRY(check_completeness(store, kinds, PageExtent::create(page, rows)));
+  return rows;
 }
 
 template <class Predicate>
-std::vector<Order> select_orders(const OrderStore& store, Page page, const Predicate& is_match) {
+std::vector<Order> select_orders(const OrderStore& store, Page& page, const Predicate& is_match) {
   // Bots start paging from a small number such as 1, which can also be the chain id of another client's order.
   if (page.first_id >= OrderStore::min_order_id) page.first_id = resolve_order_id(store, page.first_id);
   const auto& orders = store.get_orders();
@@ -128,10 +103,11 @@ std::vector<Order> select_orders(const OrderStore& store, Page page, const Predi
 }
 
 // Clients read a null filled size as zero, so no page has such an order.
-ApiResult<std::vector<Order>> check_order_page(std::vector<Order> rows, const Page& page, const OrderStore& store) {
+ApiResult<std::vector<Order>> check_order_page(std::vector<Order> rows, RowKind kind, const Page& page,
+                                               const OrderStore& store) {
   if (const auto row = std::ranges::find(rows, false, &Order::is_filled_size_known); row != rows.end()) {
     return make_api_error(ErrorCode::outcome_unknown,
-                          "The fills of order {} are unknown: validators no longer hold its updates. The gateway reads "
+                          "The fills of order {} are unknown: the gateway lacks its updates. The gateway reads "
                           "them from the statement if it has observer_url and the viewer key. To do without such "
                           "orders, use a later startTime or POST /tuvalo/v1/acknowledgeOutage.",
                           row->id);
@@ -140,38 +116,33 @@ ApiResult<std::vector<Order>> check_order_page(std::vector<Order> rows, const Pa
   for (const Order& order : rows) {
     if (order.status != OrderStatus::unknown || order.filled_size == protocol::Size() || order.is_outage_acknowledged)
       continue;
-    return make_api_error(ErrorCode::outcome_unknown,
-                          "Order {} ended in an outage, and its fills do not show how. To list it with the status "
-                          "UNKNOWN, POST /tuvalo/v1/acknowledgeOutage.",
-                          order.id);
+    return make_api_error(
+        ErrorCode::outcome_unknown,
+        "Order {} ended while this journal had no updates, and its fills do not show how. To list it with the status "
+        "UNKNOWN, POST /tuvalo/v1/acknowledgeOutage.",
+        order.id);
   }
-  if (const auto missing = store.find_unlisted_orders(); missing && may_lack_rows(rows, page, *missing)) {
-    return make_api_error(ErrorCode::outcome_unknown,
-                          "Some orders that other clients placed from time {} to {} are unknown: they have ended, and "
-                          "validators no longer hold their updates. To do without them, use a later startTime or POST "
-                          "/tuvalo/v1/acknowledgeOutage.",
-                          missing->start_time_ms, missing->end_time_ms);
-  }
+  TUVALO_TRY(check_completeness(store, {kind}, PageExtent::create(page, rows)));
   return rows;
 }
 
 // It includes orders without an outcome, since a cursor that has passed an id never returns to it.
 ApiResult<std::vector<Order>> select_all_orders(const OrderStore& store, const Markets& markets,
                                                 const Parameters& parameters) {
-  const Page page = TUVALO_TRY(Page::parse(markets, parameters, 500, "orderId"));
-  return check_order_page(select_orders(store, page, [](const Order&) { return true; }), page, store);
+  Page page = TUVALO_TRY(Page::parse(markets, parameters, 500, "orderId"));
+  return check_order_page(select_orders(store, page, [](const Order&) { return true; }), RowKind::order, page, store);
 }
 
 ApiResult<std::vector<Order>> select_trigger_orders(const OrderStore& store, const Markets& markets,
                                                     const Parameters& parameters) {
-  const Page page = TUVALO_TRY(Page::parse(markets, parameters, 500, "algoId"));
+  Page page = TUVALO_TRY(Page::parse(markets, parameters, 500, "algoId"));
   const auto has_trigger = [](const Order& order) { return order.terms.trigger != protocol::TriggerType::none; };
-  return check_order_page(select_orders(store, page, has_trigger), page, store);
+  return check_order_page(select_orders(store, page, has_trigger), RowKind::trigger_order, page, store);
 }
 
 ApiResult<std::vector<Order>> select_forced_orders(const OrderStore& store, const Markets& markets,
                                                    const Parameters& parameters) {
-  const Page page = TUVALO_TRY(Page::parse(markets, parameters, 50));
+  Page page = TUVALO_TRY(Page::parse(markets, parameters, 50));
   std::optional<FillType> type;
   if (parameters.find("autoCloseType")) {
     type = TUVALO_TRY(parameters.get_choice<FillType>(
@@ -180,7 +151,7 @@ ApiResult<std::vector<Order>> select_forced_orders(const OrderStore& store, cons
   const auto is_match = [&](const Order& order) {
     return order.forced_fill_type && (!type || order.forced_fill_type == type);
   };
-  return check_completeness(select_orders(store, page, is_match), page, store);
+  return check_order_page(select_orders(store, page, is_match), RowKind::forced_order, page, store);
 }
 
 // An order that has no outcome yet is listed, because a bot takes its absence as proof that it did not execute.
@@ -199,7 +170,7 @@ auto make_open_order_selector(bool lists_triggers) {
   };
 }
 
-// The newest orders of every stage, newest first.
+// The newest orders of every stage that the store has, newest first. The status says whether it lacks any.
 ApiResult<std::vector<Order>> select_recent_orders(const OrderStore& store, const Markets& /*markets*/,
                                                    const Parameters& parameters) {
   const size_t row_count = TUVALO_TRY(parameters.get_integer("limit", max_row_count, 100));

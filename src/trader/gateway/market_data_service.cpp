@@ -29,7 +29,8 @@ void MarketDataService::start_backfill(TaskRunner& runner, const std::vector<std
   for (uint64_t age = 0; age < MarketHistory::max_hour_count; ++age)
     missing_times_ms.insert((current_hour - age) * hour_ms);
   for (const auto& [key, rate] : history_.get_funding_rates()) missing_times_ms.erase(rate.time_ms);
-  backfill_.emplace(std::move(missing_times_ms));
+  backfill_.emplace(std::move(missing_times_ms), (current_hour - MarketHistory::max_hour_count + 1) * hour_ms);
+  backfilled_time_ms_ = backfill_->get_first_known_time_ms();
   for (const std::string& url : node_urls) backfill_nodes_.emplace_back(url, backfill_timeout);
   runner.post([this, &runner] { continue_backfill(runner); });
 }
@@ -41,7 +42,8 @@ void MarketDataService::continue_backfill(TaskRunner& runner) {
   }
   if (backfill_->is_done() || backfill_nodes_.empty()) return;
   if (Result<std::vector<FundingRate>> hour = backfill_->read_next_hour(backfill_nodes_.front())) {
-    loop_.post([this, rates = std::move(*hour)] {
+    loop_.post([this, rates = std::move(*hour), first_time_ms = backfill_->get_first_known_time_ms()] {
+      backfilled_time_ms_ = first_time_ms;
       for (const MarketHistory::Record record : rates) {
         history_.apply(record);
         journal_.append(encode(record));
@@ -54,8 +56,19 @@ void MarketDataService::continue_backfill(TaskRunner& runner) {
   runner.post_after(backfill_interval, [this, &runner] { continue_backfill(runner); });
 }
 
+uint64_t MarketDataService::get_first_funding_time_ms() const {
+  constexpr uint64_t retention_ms = (MarketHistory::max_hour_count - 1) * protocol::funding_interval_ms;
+  const MarketHistory::FundingRates& rates = history_.get_funding_rates();
+  const uint64_t oldest_time_ms = rates.empty() ? 0 : rates.begin()->second.time_ms;
+  const bool may_have_evicted = !rates.empty() && rates.rbegin()->second.time_ms - oldest_time_ms >= retention_ms;
+  return std::max({backfilled_time_ms_, sampled_time_ms_, may_have_evicted ? oldest_time_ms : 0});
+}
+
 void MarketDataService::on_markets(const MarketsPtr& markets) {
+  constexpr uint64_t hour_ms = protocol::funding_interval_ms;
   const uint64_t now_ms = clock_.get_wall_time_ms();
+  if (previous_markets_ && now_ms / hour_ms > previous_time_ms_ / hour_ms + 1)
+    sampled_time_ms_ = now_ms - now_ms % hour_ms;
   price_history_.add_prices(*markets);
   for (const Market& market : markets->get_all()) {
     for (const MarketHistory::Record& record : history_.add_sample(market, now_ms)) journal_.append(encode(record));

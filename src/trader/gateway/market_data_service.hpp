@@ -21,6 +21,8 @@ class MarketDataService {
   void on_markets(const MarketsPtr& markets);
 
   const MarketHistory& get_history() const { return history_; }
+  // The history has every funding rate from this time on.
+  uint64_t get_first_funding_time_ms() const;
   const PriceHistory& get_price_history() const { return price_history_; }
 
  private:
@@ -36,6 +38,8 @@ class MarketDataService {
   PriceHistory price_history_;
   MarketsPtr previous_markets_;
   uint64_t previous_time_ms_ = 0;
+  uint64_t backfilled_time_ms_ = UINT64_MAX;  // FundingBackfill::get_first_known_time_ms()
+  uint64_t sampled_time_ms_ = 0;              // No whole hour since it has passed without a sample.
   // Used on the backfill's runner.
   std::optional<FundingBackfill> backfill_;
   std::deque<api::ApiClient> backfill_nodes_;

@@ -10,12 +10,6 @@ constexpr uint64_t week_ms = 7 * day_ms;
 // A sample is one validator's word, and one with a time far ahead would hide all later samples.
 constexpr uint64_t max_time_lead_ms = 2 * minute_ms;
 
-uint64_t get_open_time_ms(uint64_t time_ms, uint64_t interval_ms) {
-  // Weeks start on Monday, and time 0 was a Thursday.
-  const uint64_t offset_ms = interval_ms == week_ms ? 3 * day_ms : 0;
-  return time_ms - std::min(time_ms, (time_ms + offset_ms) % interval_ms);
-}
-
 // Ignores a `part` that precedes the last candle.
 template <class Candles>
 void merge_candle(Candles& candles, Candle part, uint64_t interval_ms) {
@@ -27,6 +21,12 @@ void merge_candle(Candles& candles, Candle part, uint64_t interval_ms) {
 }
 
 }  // namespace
+
+uint64_t get_open_time_ms(uint64_t time_ms, uint64_t interval_ms) {
+  // Weeks start on Monday, and time 0 was a Thursday.
+  const uint64_t offset_ms = interval_ms == week_ms ? 3 * day_ms : 0;
+  return time_ms - std::min(time_ms, (time_ms + offset_ms) % interval_ms);
+}
 
 ApiResult<uint64_t> parse_interval_ms(std::string_view text) {
   return parse_choice<uint64_t>("interval", text,

@@ -34,6 +34,8 @@ struct FundingRate {
 
 // Reads one of Binance's intervals, from "1m" to "1w".
 [[nodiscard]] ApiResult<uint64_t> parse_interval_ms(std::string_view text);
+// The start of the candle that contains `time_ms`.
+uint64_t get_open_time_ms(uint64_t time_ms, uint64_t interval_ms);
 
 class MarketHistory {
  public:

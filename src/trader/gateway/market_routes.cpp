@@ -1,6 +1,6 @@
 #include "exchange/decimal.hpp"
+#include "gateway/completeness.hpp"
 #include "gateway/market_data_service.hpp"
-#include "gateway/paging.hpp"
 #include "gateway/routes.hpp"
 
 namespace tuvalo::gateway {
@@ -75,11 +75,41 @@ ApiResult<json::value> list_funding_rates(const MarketQuery& query) {
   const auto find_rate = [&](const auto& entry) {
     return page.contains(entry.second.market, 0, entry.second.time_ms) ? &entry.second : nullptr;
   };
+  const std::vector<FundingRate> selected = page.select<FundingRate>(rates.begin(), rates.end(), find_rate);
+  const uint64_t first_time_ms = query.data.get_first_funding_time_ms();
+  const bool is_newest_page_complete = !page.has_start && selected.size() == page.row_count &&
+                                       (selected.empty() || selected.front().time_ms >= first_time_ms);
+  if (page.start_time_ms < first_time_ms && !is_newest_page_complete) {
+    return make_api_error(ErrorCode::outcome_unknown,
+                          "The funding rates before time {} are unknown. The gateway fetches those of the last 60 days "
+                          "after it starts. To do without them, use that time as startTime.",
+                          first_time_ms);
+  }
   json::array rows;
-  for (const FundingRate& rate : page.select<FundingRate>(rates.begin(), rates.end(), find_rate)) {
+  for (const FundingRate& rate : selected) {
     rows.push_back(describe_funding_rate(rate, query.markets.get_market(rate.market)));
   }
   return rows;
+}
+
+// Fails if an interval that has ended lacks a candle, from the page's start time to its end.
+ApiResult<> check_candles(std::span<const Candle> candles, const Page& page, uint64_t interval_ms, uint64_t now_ms) {
+  const auto make_gap_error = [](uint64_t start_time_ms, uint64_t end_time_ms) {
+    return make_api_error(ErrorCode::outcome_unknown,
+                          "The gateway has no candles from time {} to {}: it records them only while it runs and the "
+                          "price is fed. Use a later startTime, or none for the newest candles that it has.",
+                          start_time_ms, end_time_ms);
+  };
+  uint64_t next_time_ms = page.start_time_ms;
+  if (page.skipped_row_count > 0 && !candles.empty()) next_time_ms += page.skipped_row_count * interval_ms;
+  for (const Candle& candle : candles) {
+    if (candle.time_ms >= next_time_ms + interval_ms) return make_gap_error(next_time_ms, candle.time_ms);
+    next_time_ms = candle.time_ms + interval_ms;
+  }
+  if (candles.size() == page.row_count || page.skipped_row_count > 0 || next_time_ms > now_ms) return {};
+  const uint64_t open_time_ms = get_open_time_ms(next_time_ms + interval_ms - 1, interval_ms);
+  if (open_time_ms > page.end_time_ms || open_time_ms + interval_ms > now_ms) return {};
+  return make_gap_error(open_time_ms, std::min(page.end_time_ms, now_ms));
 }
 
 ApiResult<json::value> list_candles(const MarketQuery& query) {
@@ -89,8 +119,10 @@ ApiResult<json::value> list_candles(const MarketQuery& query) {
   const Page page = TUVALO_TRY(Page::parse(query.markets, query.parameters, 500));
   const std::vector<Candle> candles = query.data.get_history().list_candles(market.id, interval_ms, page.start_time_ms);
   const auto find_candle = [&](const Candle& candle) { return candle.time_ms <= page.end_time_ms ? &candle : nullptr; };
+  const std::vector<Candle> selected = page.select<Candle>(candles.begin(), candles.end(), find_candle);
+  if (page.has_start) TUVALO_TRY(check_candles(selected, page, interval_ms, query.now_ms));
   json::array rows;
-  for (const Candle& candle : page.select<Candle>(candles.begin(), candles.end(), find_candle)) {
+  for (const Candle& candle : selected) {
     rows.emplace_back(describe_candle(candle, interval_ms, market));
   }
   return rows;
@@ -124,6 +156,7 @@ ApiResult<json::value> get_chain_status(Services& services, const Parameters& /*
                       {"finalized_height", status.height.value},
                       {"age_ms", status.age / 1ms},
                       {"needs_outage_acknowledgement", services.account.needs_outage_acknowledgement()},
+                      {"has_missing_orders", has_missing_orders(services.account.get_store())},
                       {"validator", status.validator ? json::value(*status.validator) : json::value()}};
 }
 

@@ -11,7 +11,7 @@ namespace {
 using namespace protocol;
 
 // A checkpoint of format 1 has no version, and starts with a boolean.
-constexpr uint8_t checkpoint_format_version = 3;
+constexpr uint8_t checkpoint_format_version = 4;
 constexpr size_t max_excess_order_count = 2'048;
 
 // For an order that another client of the account placed.
@@ -87,6 +87,22 @@ std::optional<TradingAction> decode_trading_action(const crypto::SignedAction& s
   return trading != nullptr ? std::optional(*trading) : std::nullopt;
 }
 
+void add_evicted_row(EvictedRows& evicted, const Trade& trade) {
+  evicted.add_range({RowKind::trade, trade.fill.market}, MissingRows::locate_row(trade.id, trade.time_ms));
+}
+
+void add_evicted_row(EvictedRows& evicted, const Income& income) {
+  evicted.add_range({income.market ? RowKind::income : RowKind::transfer, income.market},
+                    MissingRows::locate_row(income.id, income.time_ms));
+}
+
+void add_evicted_row(EvictedRows& evicted, const Order& order) {
+  const MissingRows range = MissingRows::locate_row(order.id, order.create_time_ms);
+  evicted.add_range({RowKind::order, order.terms.market}, range);
+  if (order.terms.trigger != TriggerType::none) evicted.add_range({RowKind::trigger_order, order.terms.market}, range);
+  if (order.forced_fill_type) evicted.add_range({RowKind::forced_order, order.terms.market}, range);
+}
+
 void OrderStore::apply(const Record& record, std::vector<OrderChange>* changes) {
   // Forgetting a block's orders at once would delay the next request, so each record forgets a few.
   const size_t excess_count = ended_ids_.size() - std::min(ended_ids_.size(), max_ended_order_count);
@@ -94,6 +110,12 @@ void OrderStore::apply(const Record& record, std::vector<OrderChange>* changes) 
   changes_ = changes;
   std::visit([this](const auto& alternative) { apply_record(alternative); }, record);
   changes_ = nullptr;
+  evict_old_rows();
+}
+
+void OrderStore::evict_old_rows() {
+  for (; trades_.size() > max_trade_count; trades_.pop_front()) add_evicted_row(evicted_rows_, trades_.front());
+  for (; incomes_.size() > max_income_count; incomes_.pop_front()) add_evicted_row(evicted_rows_, incomes_.front());
 }
 
 void OrderStore::apply_record(const GatewayStarted& record) {
@@ -268,7 +290,6 @@ void OrderStore::add_incomes(const TradingEvent& event, uint64_t time_ms, uint64
   for (const Income& row : list_incomes(event)) {
     const uint64_t id = has_chain_row_ids() ? next_id++ : ++last_income_id_;
     incomes_.push_back({row.type, row.amount, row.market, id, time_ms, trade_id});
-    if (incomes_.size() > max_income_count) incomes_.pop_front();
   }
 }
 
@@ -324,7 +345,6 @@ void OrderStore::apply_event(const TradingEvent& event, const UpdateSaved& recor
 }
 
 void OrderStore::apply_trade(const Trade& new_trade, const UpdateSaved& record) {
-  if (trades_.size() >= max_trade_count) trades_.pop_front();
   Trade& trade = trades_.emplace_back(new_trade);
   const FillEvent& fill = trade.fill;
   link_trade(trade);
@@ -459,6 +479,7 @@ void OrderStore::report_change(ChangeKind kind, const Order& order, const Trade*
 void OrderStore::forget_old_orders(size_t order_count) {
   for (; order_count > 0; --order_count, ended_ids_.pop_front()) {
     const auto node = orders_.extract(ended_ids_.front());
+    add_evicted_row(evicted_rows_, node.mapped());
     keep_name_taken(node.mapped());
     erase_name(node.mapped());
     erase_entry(ids_by_chain_id_, node.mapped().terms.client_order_id, node.key());
@@ -493,6 +514,10 @@ std::vector<PendingAction> OrderStore::get_pending_actions() const {
   for (const auto& [id, action] : pending_actions_) actions.push_back(action);
   std::ranges::sort(actions, {}, &PendingAction::sequence);
   return actions;
+}
+
+bool OrderStore::has_pending_action_up_to(uint64_t sequence) const {
+  return std::ranges::any_of(pending_actions_, [=](const auto& entry) { return entry.second.sequence <= sequence; });
 }
 
 MarginMode OrderStore::get_margin_mode(MarketId market) const {
@@ -577,7 +602,8 @@ void OrderStore::encode_to(Encoder& encoder) const {
                 unseen_chain_ids_, is_running_, lost_orders_, first_lost_id_, last_income_id_, update_time_ms_,
                 needs_reload_, history_gaps_, leverages_, protocol_version_, lost_after_height_, used_id_runs_,
                 uncertain_chain_ids_, archived_batch_count_, unlisted_chain_ids_, unlisted_orders_, positions_,
-                has_forgotten_names_, min_note_id_, last_note_id_);
+                has_forgotten_names_, min_note_id_, last_note_id_, has_added_earlier_history_gap_, evicted_rows_,
+                misdated_orders_);
 }
 
 void OrderStore::decode_from(Decoder& decoder) {
@@ -602,7 +628,30 @@ void OrderStore::decode_from(Decoder& decoder) {
   } else {
     migrate_to_format_3();
   }
+  if (decoder.get_format_version() >= 4) {
+    decoder.read(has_added_earlier_history_gap_, evicted_rows_, misdated_orders_);
+  } else {
+    add_unrecorded_evictions();
+  }
   build_indexes();
+}
+
+// A checkpoint before format 4 does not say what a full list has evicted.
+void OrderStore::add_unrecorded_evictions() {
+  const auto add_range = [&](std::initializer_list<RowKind> kinds, uint64_t end_time_ms, uint64_t next_id) {
+    for (const RowKind kind : kinds) evicted_rows_.add_range({kind, std::nullopt}, {0, end_time_ms, 0, next_id - 1});
+  };
+  if (trades_.size() >= max_trade_count) add_range({RowKind::trade}, trades_.front().time_ms, trades_.front().id);
+  if (incomes_.size() >= max_income_count)
+    add_range({RowKind::income, RowKind::transfer}, incomes_.front().time_ms, incomes_.front().id);
+  if (ended_ids_.size() < max_ended_order_count) return;
+  // Every evicted order ended before the first of `ended_ids_` did.
+  const Order* first_ended = find_order(ended_ids_.front());
+  const uint64_t end_time_ms = first_ended != nullptr ? first_ended->update_time_ms : update_time_ms_;
+  const auto is_later = [&](const auto& entry) { return entry.second.create_time_ms > end_time_ms; };
+  const auto next = std::ranges::find_if(orders_, is_later);
+  add_range({RowKind::order, RowKind::trigger_order, RowKind::forced_order}, end_time_ms,
+            next != orders_.end() ? next->first : UINT64_MAX);
 }
 
 void OrderStore::migrate_to_format_3() {

@@ -9,6 +9,7 @@
 #include <unordered_map>
 
 #include "gateway/income.hpp"
+#include "gateway/missing_rows.hpp"
 #include "gateway/row_ids.hpp"
 #include "protocol/client_messages.hpp"
 #include "statement/statement.hpp"
@@ -112,6 +113,9 @@ struct Trade {
 
 // Heights whose updates the gateway missed, and whose trades and incomes it lacks.
 struct HistoryGap {
+  // As `previous_trade_id`: the account had placed no order, so the gap has only deposits and withdrawals.
+  static constexpr uint64_t no_trades = UINT64_MAX;
+
   protocol::Height after_height;
   protocol::Height last_height;
   uint64_t start_time_ms = 0;
@@ -123,17 +127,13 @@ struct HistoryGap {
   TUVALO_FIELDS(after_height, last_height, start_time_ms, end_time_ms, previous_trade_id, previous_income_id,
                 is_acknowledged)
 
+  bool may_have_trades() const { return previous_trade_id != no_trades; }
   bool contains(protocol::Height height) const { return height > after_height && height <= last_height; }
 };
 
-// The position of rows that a list lacks. They would have ids above `previous_id` and up to `max_id`.
-struct MissingRows {
-  uint64_t start_time_ms = 0;
-  uint64_t end_time_ms = 0;
-  uint64_t previous_id = 0;
-  uint64_t max_id = UINT64_MAX;
-  TUVALO_FIELDS(start_time_ms, end_time_ms, previous_id, max_id)
-};
+void add_evicted_row(EvictedRows& evicted, const Trade& trade);
+void add_evicted_row(EvictedRows& evicted, const Income& income);
+void add_evicted_row(EvictedRows& evicted, const Order& order);
 
 // The first and the last id.
 using UsedIdRun = std::pair<protocol::ClientOrderId, protocol::ClientOrderId>;
@@ -251,6 +251,10 @@ struct HistoryRecovered {
     uint64_t note_id = 0;
     uint64_t fill_number = 0;
     TUVALO_FIELDS(entry, notional, note_id, fill_number)
+
+    // Without its order id. Empty unless the entry is a fill.
+    std::optional<Trade> make_trade() const;
+    std::vector<Income> make_incomes() const;
   };
   struct OrderFills {
     LocalOrderId id = 0;
@@ -267,7 +271,7 @@ struct HistoryRecovered {
   std::vector<OrderFills> orders;
   TUVALO_FIELDS(entries, orders)
 };
-// The trader accepts lists that lack the rows of the present history gaps.
+// The trader accepts lists without the rows that the store lacks now.
 struct HistoryGapsAcknowledged {
   TUVALO_FIELDS()
 };
@@ -297,10 +301,22 @@ struct UsedIdsArchived {
 struct ChainRowIdsStarted {
   TUVALO_FIELDS()
 };
-using Record = std::variant<GatewayStarted, ActionSent, ActionPreconfirmed, ActionRefused, ActionExpired, UpdateSaved,
-                            AccountLoaded, NumberingStarted, OrderNamed, UsedIdsLoaded, GatewayStopped,
-                            LostOrdersChecked, UpdatesMissed, HistoryRecovered, HistoryGapsAcknowledged, OrderQueued,
-                            QueuedOrderFailed, ProtocolVersionRead, UsedIdsArchived, ChainRowIdsStarted>;
+// Makes the heights before the journal's first AccountLoaded a history gap. Every journal gets one such record: right
+// after that load, or at its first start if a release up to 0.5.0 wrote it.
+struct EarlierHistoryMissed {
+  uint64_t max_block_time_ms = 0;
+  TUVALO_FIELDS(max_block_time_ms)
+};
+// Precedes a HistoryRecovered that omits these rows.
+struct RowsEvicted {
+  EvictedRows rows;
+  TUVALO_FIELDS(rows)
+};
+using Record =
+    std::variant<GatewayStarted, ActionSent, ActionPreconfirmed, ActionRefused, ActionExpired, UpdateSaved,
+                 AccountLoaded, NumberingStarted, OrderNamed, UsedIdsLoaded, GatewayStopped, LostOrdersChecked,
+                 UpdatesMissed, HistoryRecovered, HistoryGapsAcknowledged, OrderQueued, QueuedOrderFailed,
+                 ProtocolVersionRead, UsedIdsArchived, ChainRowIdsStarted, EarlierHistoryMissed, RowsEvicted>;
 
 struct PendingAction {
   uint64_t sequence = 0;
@@ -338,6 +354,10 @@ class OrderStore {
 
   bool has_started_numbering() const { return has_started_numbering_; }
   bool has_chain_row_ids() const { return min_note_id_.has_value(); }
+  // Whether a release up to 0.4.0 has counted rows from 1, so that no earlier row can have a lower id.
+  bool has_counted_row_ids() const { return last_trade_id_ != 0 || last_income_id_ != 0; }
+  // Whether the account is loaded, and EarlierHistoryMissed has yet to follow.
+  bool needs_earlier_history_gap() const { return first_height_ && !has_added_earlier_history_gap_; }
   const std::optional<GatewayStarted>& get_identity() const { return identity_; }
   LocalOrderId get_next_order_id() const { return identity_->next_order_id; }
   // Empty until the account has been loaded.
@@ -345,6 +365,8 @@ class OrderStore {
   protocol::Height get_update_height() const { return update_height_; }
   // In the order sent.
   std::vector<PendingAction> get_pending_actions() const;
+  uint64_t get_last_sequence() const { return last_sequence_; }
+  bool has_pending_action_up_to(uint64_t sequence) const;
   protocol::MarginMode get_margin_mode(protocol::MarketId market) const;
   // Each is empty if the gateway has not seen it.
   std::optional<protocol::TradingAction> find_pending_action(const protocol::OrderId& id) const;
@@ -368,6 +390,10 @@ class OrderStore {
   uint64_t get_archived_batch_count() const { return archived_batch_count_; }
   // Present if orders began and ended in a history gap, and only their ids are known.
   std::optional<MissingRows> find_unlisted_orders() const;
+  // Present if the store has orders that began in a history gap. Their creation times are those at which the store
+  // learned of them, so both the true and the listed times are in this range.
+  const std::optional<MissingRows>& find_misdated_orders() const { return misdated_orders_; }
+  const EvictedRows& get_evicted_rows() const { return evicted_rows_; }
   LostOrders get_lost_orders() const { return lost_orders_; }
   // Whether an earlier release dropped or lost the names of orders. HistoryGapsAcknowledged clears it.
   bool has_forgotten_names() const { return has_forgotten_names_; }
@@ -411,12 +437,19 @@ class OrderStore {
   void apply_record(const ProtocolVersionRead& record);
   void apply_record(const UsedIdsArchived& record);
   void apply_record(const ChainRowIdsStarted& record);
+  void apply_record(const EarlierHistoryMissed& record);
+  void apply_record(const RowsEvicted& record);
 
   // Whether `record` lists every accepted order that was sent after those below `first_lost_id`, or that executed above
   // `lost_after_height`.
   bool includes_lost_orders(const UsedIdsLoaded& record, LocalOrderId first_lost_id,
                             std::optional<protocol::Height> lost_after_height = std::nullopt) const;
   void add_unlisted_ids(const UsedIdsLoaded& record);
+  void add_earlier_unlisted_ids(uint64_t end_time_ms);
+  // For an order that began in one of `history_gaps_`.
+  void add_misdated_order(const Order& order);
+  void add_unrecorded_evictions();
+  void evict_old_rows();
   void keep_name_taken(const Order& forgotten);
   // For a trade of an order that began in a history gap.
   const Order& add_order_of_trade(const Trade& trade);
@@ -480,8 +513,11 @@ class OrderStore {
   MissingRows unlisted_orders_;
   bool has_forgotten_names_ = false;
   std::map<protocol::MarketId, protocol::PositionUpdate> positions_;
-  std::optional<uint64_t> min_note_id_;  // Set by ChainRowIdsStarted.
+  std::optional<uint64_t> min_note_id_;  // Set by ChainRowIdsStarted. No lower id follows from the chain.
   uint64_t last_note_id_ = 0;
+  bool has_added_earlier_history_gap_ = false;
+  EvictedRows evicted_rows_;
+  std::optional<MissingRows> misdated_orders_;
 
   std::set<LocalOrderId> unended_ids_;
   std::unordered_map<std::string, LocalOrderId> ids_by_name_;

@@ -6,6 +6,26 @@ namespace {
 
 using namespace protocol;
 
+// The filled size does not show how a resting order ended: a modify may have lowered its size to it, or raised it.
+OrderStatus deduce_status(const Order& order, const HistoryRecovered::OrderFills& fills) {
+  if (fills.is_complete) return OrderStatus::filled;
+  if (order.can_rest() || order.awaits_trigger()) return OrderStatus::unknown;
+  if (order.closes_position ? fills.has_closed_position : order.filled_size == order.terms.size)
+    return OrderStatus::filled;
+  return OrderStatus::expired;
+}
+
+template <class Row>
+uint64_t get_last_id(const std::deque<Row>& rows) {
+  return rows.empty() ? 0 : rows.back().id;
+}
+
+template <class Row>
+void insert_rows(std::deque<Row>& rows, const std::vector<Row>& new_rows) {
+  if (new_rows.empty()) return;
+  rows.insert(std::ranges::lower_bound(rows, new_rows.front().id, {}, &Row::id), new_rows.begin(), new_rows.end());
+}
+
 TradingEvent make_event(const Note& note) {
   if (note.kind == NoteKind::funding) return FundingEvent{note.market, note.amount};
   if (note.kind == NoteKind::deposit) return DepositEvent{note.amount};
@@ -23,28 +43,21 @@ TradingEvent make_event(const Note& note) {
                    .position_size = note.position_size};
 }
 
-// The filled size does not show how a resting order ended: a modify may have lowered its size to it, or raised it.
-OrderStatus deduce_status(const Order& order, const HistoryRecovered::OrderFills& fills) {
-  if (fills.is_complete) return OrderStatus::filled;
-  if (order.can_rest() || order.awaits_trigger()) return OrderStatus::unknown;
-  if (order.closes_position ? fills.has_closed_position : order.filled_size == order.terms.size)
-    return OrderStatus::filled;
-  return OrderStatus::expired;
-}
-
-template <class Row>
-uint64_t get_last_id(const std::deque<Row>& rows) {
-  return rows.empty() ? 0 : rows.back().id;
-}
-
-template <class Row>
-void insert_rows(std::deque<Row>& rows, const std::vector<Row>& new_rows, size_t max_row_count) {
-  if (new_rows.empty()) return;
-  rows.insert(std::ranges::lower_bound(rows, new_rows.front().id, {}, &Row::id), new_rows.begin(), new_rows.end());
-  while (rows.size() > max_row_count) rows.pop_front();
-}
-
 }  // namespace
+
+std::optional<Trade> HistoryRecovered::Entry::make_trade() const {
+  if (entry.note.kind != NoteKind::fill) return std::nullopt;
+  return Trade{compute_trade_id(note_id, fill_number),      entry.time_ms, entry.height,
+               std::get<FillEvent>(make_event(entry.note)), notional,      entry.address};
+}
+
+std::vector<Income> HistoryRecovered::Entry::make_incomes() const {
+  std::vector<Income> incomes = list_incomes(make_event(entry.note));
+  uint64_t id = compute_first_income_id(note_id);
+  const uint64_t trade_id = entry.note.kind == NoteKind::fill ? compute_trade_id(note_id, fill_number) : 0;
+  for (Income& income : incomes) income = {income.type, income.amount, income.market, id++, entry.time_ms, trade_id};
+  return incomes;
+}
 
 AccountLoaded::View AccountLoaded::View::create(const AccountView& view) {
   View stored{.open_orders = view.open_orders};
@@ -85,6 +98,33 @@ void OrderStore::apply_record(const UpdatesMissed& record) {
   }
 }
 
+void OrderStore::apply_record(const EarlierHistoryMissed& record) {
+  has_added_earlier_history_gap_ = true;
+  // Releases up to 0.4.0 did not store the used ids.
+  const bool may_have_orders = !used_id_runs_.empty() || min_note_id_ != 0;
+  HistoryGap gap{.last_height = first_height_.value_or(Height()),
+                 .end_time_ms = record.max_block_time_ms,
+                 .previous_trade_id = may_have_orders ? 0 : HistoryGap::no_trades};
+  if (!trades_.empty()) gap.end_time_ms = std::min(gap.end_time_ms, trades_.front().time_ms);
+  if (!incomes_.empty()) gap.end_time_ms = std::min(gap.end_time_ms, incomes_.front().time_ms);
+  history_gaps_.insert(history_gaps_.begin(), gap);
+  add_earlier_unlisted_ids(gap.end_time_ms);
+  for (const auto& [id, order] : orders_) {
+    if (order.snapshot_height == gap.last_height) add_misdated_order(order);
+  }
+}
+
+void OrderStore::apply_record(const RowsEvicted& record) {
+  for (const auto& [key, range] : record.rows.ranges) evicted_rows_.add_range(key, range);
+}
+
+void OrderStore::add_misdated_order(const Order& order) {
+  const auto gap = std::ranges::find(history_gaps_, false, &HistoryGap::is_acknowledged);
+  if (gap == history_gaps_.end()) return;
+  const MissingRows range{gap->start_time_ms, order.create_time_ms};
+  misdated_orders_.emplace(misdated_orders_.value_or(range)).merge(range);
+}
+
 void OrderStore::apply_record(const AccountLoaded& record) {
   const auto& [height, view] = record.snapshot;
   const uint64_t time_ms = record.time_us / 1000;
@@ -99,7 +139,9 @@ void OrderStore::apply_record(const AccountLoaded& record) {
     if (position.mode == MarginMode::isolated) isolated_markets_.insert(position.market);
   }
   for (const auto& [terms, filled_size] : view.open_orders) {
+    const bool is_new = find_order_by_chain_id(terms.client_order_id) == nullptr;
     Order& order = adopt_order(terms, time_ms);
+    if (is_new) add_misdated_order(order);
     order.status = OrderStatus::open;
     order.is_triggered = order.terms.trigger != terms.trigger;
     order.terms.price = terms.price;
@@ -121,6 +163,8 @@ void OrderStore::apply_record(const HistoryGapsAcknowledged& /*record*/) {
   for (auto& [id, order] : orders_)
     order.is_outage_acknowledged = order.status == OrderStatus::unknown || order.missed_after_height;
   unlisted_chain_ids_.clear();
+  evicted_rows_ = {};
+  misdated_orders_.reset();
   has_forgotten_names_ = false;
 }
 
@@ -140,6 +184,8 @@ const Order& OrderStore::add_order_of_trade(const Trade& trade) {
 void OrderStore::apply_record(const HistoryRecovered& record) {
   const LocalOrderId first_new_id = get_next_order_id();
   for (const HistoryGap& gap : history_gaps_) fill_history_gap(gap, record.entries);
+  for (auto added = orders_.lower_bound(first_new_id); added != orders_.end(); ++added)
+    add_misdated_order(added->second);
   history_gaps_.clear();
   // The orders that were just added have all their fills in the gaps.
   for (const auto& [entry, notional, note_id, fill_number] : record.entries) {
@@ -160,22 +206,16 @@ void OrderStore::apply_record(const HistoryRecovered& record) {
 void OrderStore::fill_history_gap(const HistoryGap& gap, const std::vector<HistoryRecovered::Entry>& entries) {
   std::vector<Trade> trades;
   std::vector<Income> incomes;
-  for (const auto& [entry, notional, note_id, fill_number] : entries) {
-    if (!gap.contains(entry.height)) continue;
-    const TradingEvent event = make_event(entry.note);
-    uint64_t trade_id = 0;
-    if (const auto* fill = std::get_if<FillEvent>(&event)) {
-      trade_id = compute_trade_id(note_id, fill_number);
-      Trade& trade = trades.emplace_back(Trade{trade_id, entry.time_ms, entry.height, *fill, notional, entry.address});
-      link_trade(trade);
-    }
-    uint64_t income_id = compute_first_income_id(note_id);
-    for (const Income& row : list_incomes(event)) {
-      incomes.push_back({row.type, row.amount, row.market, income_id++, entry.time_ms, trade_id});
-    }
+  for (const HistoryRecovered::Entry& recovered : entries) {
+    if (!gap.contains(recovered.entry.height)) continue;
+    if (const std::optional<Trade> trade = recovered.make_trade()) link_trade(trades.emplace_back(*trade));
+    std::ranges::copy(recovered.make_incomes(), std::back_inserter(incomes));
   }
-  insert_rows(trades_, trades, max_trade_count);
-  insert_rows(incomes_, incomes, max_income_count);
+  // A deleted journal of a release up to 0.4.0 may have counted the trades from before protocol version 3.
+  if (min_note_id_ == 0 && gap.after_height == Height() && !trades.empty() && !is_fill_number_id(trades.front().id))
+    min_note_id_ = trades.front().id - 1;
+  insert_rows(trades_, trades);
+  insert_rows(incomes_, incomes);
 }
 
 void OrderStore::set_order_fills(Order& order, const HistoryRecovered::OrderFills& fills) {
@@ -197,8 +237,9 @@ void OrderStore::set_order_fills(Order& order, const HistoryRecovered::OrderFill
   if (fills.last_maker_price && std::exchange(order.is_price_unknown, false))
     order.terms.price = *fills.last_maker_price;
   order.is_size_unknown = order.closes_position && status != OrderStatus::filled;
-  reopen_order(order);
-  end_order(order, status, status == OrderStatus::filled ? "" : ended_in_outage_reason);
+  order.has_recovered_fills = false;
+  order.status = status;
+  if (status == OrderStatus::filled) order.reason.clear();
 }
 
 }  // namespace tuvalo::gateway

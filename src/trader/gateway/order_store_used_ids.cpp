@@ -33,6 +33,9 @@ void OrderStore::apply_record(const UsedIdsLoaded& record) {
   }
   if (lost_orders_ == LostOrders::unprovable && includes_lost_orders(record, first_lost_id_, lost_after_height_))
     lost_orders_ = LostOrders::resolved;
+  // The ids that the chain has forgotten belong to unlisted orders too.
+  if (lost_orders_ == LostOrders::unprovable && needs_reload_ && !history_gaps_.empty())
+    unlisted_chain_ids_.insert(forgotten_ids_marker);
   for (auto& [id, order] : orders_) {
     if (order.is_acceptance_unknown) resolve_acceptance(order, record);
   }
@@ -51,13 +54,27 @@ void OrderStore::add_unlisted_ids(const UsedIdsLoaded& record) {
       const Order* known = find_order_by_chain_id(id);
       if (const UsedIdRun* earlier = find_run(used_id_runs_, id)) {
         id = earlier->second;
-      } else if ((known == nullptr || known->had_no_effect()) && !unseen_chain_ids_.contains(id)) {
+      } else if ((known == nullptr || known->had_no_effect()) && !unseen_chain_ids_.contains(id) &&
+                 id != forgotten_ids_marker) {
         unlisted_chain_ids_.insert(id);
       }
       if (id >= last) break;
     }
   }
-  unlisted_chain_ids_.erase(forgotten_ids_marker);
+}
+
+// Every used id without an order may belong to an order from before the journal.
+void OrderStore::add_earlier_unlisted_ids(uint64_t end_time_ms) {
+  const MissingRows range{0, end_time_ms, 0, orders_.empty() ? get_next_order_id() : orders_.begin()->first};
+  if (unlisted_chain_ids_.empty()) unlisted_orders_ = range;
+  const size_t earlier_count = unlisted_chain_ids_.size();
+  for (const auto& [first, last] : used_id_runs_) {
+    for (ClientOrderId id = first; unlisted_chain_ids_.size() < max_ended_order_count; ++id) {
+      if (find_order_by_chain_id(id) == nullptr) unlisted_chain_ids_.insert(id);
+      if (id >= last) break;
+    }
+  }
+  if (unlisted_chain_ids_.size() > earlier_count) unlisted_orders_.merge(range);
 }
 
 // The order expired before `record` was read.

@@ -14,9 +14,13 @@ constexpr uint64_t compute_note_id(uint64_t previous_note_id, protocol::Height h
   return std::max(previous_note_id + 1, compute_first_note_id(height));
 }
 
+inline constexpr uint64_t fill_number_id_offset = uint64_t{1} << 52;
+
+constexpr bool is_fill_number_id(uint64_t trade_id) { return trade_id > fill_number_id_offset; }
+
 // `fill_number` is zero before protocol::fill_number_version.
 constexpr uint64_t compute_trade_id(uint64_t note_id, uint64_t fill_number) {
-  return fill_number != 0 ? (uint64_t{1} << 52) + fill_number : note_id;
+  return fill_number != 0 ? fill_number_id_offset + fill_number : note_id;
 }
 
 // A note has at most two incomes.

@@ -1,0 +1,31 @@
+// Decides whether a page of a list has every row that its request asked for.
+#pragma once
+
+#include "gateway/order_store.hpp"
+#include "gateway/paging.hpp"
+
+namespace tuvalo::gateway {
+
+// A request, and how far the rows of its reply reach.
+struct PageExtent {
+  Page page;
+  // Present if the page is full: the id of its last row, or of its first if it holds the newest rows.
+  std::optional<uint64_t> boundary_id;
+
+  template <class Row>
+  static PageExtent create(const Page& page, const std::vector<Row>& rows) {
+    if (rows.empty() || rows.size() < page.row_count) return {page, std::nullopt};
+    return {page, page.has_start ? rows.back().id : rows.front().id};
+  }
+
+  // Whether some of the `missing` rows could belong on the page, or on an earlier one of the request.
+  bool may_lack_rows(const MissingRows& missing) const;
+};
+
+// Fails if the page could lack rows of `kinds`: those of a history gap, and those that `store` has evicted.
+[[nodiscard]] ApiResult<> check_completeness(const OrderStore& store, const std::vector<RowKind>& kinds,
+                                             const PageExtent& extent);
+// Whether the account may have had orders that `store` never learned of.
+bool has_missing_orders(const OrderStore& store);
+
+}  // namespace tuvalo::gateway
