@@ -12,3 +12,5 @@
 passes with the fix.
 
 **Cost.** An unresolved order's terms are in the browser's storage until its notice ends.
+
+**Later.** [The page no longer retries](../decisions/unresolved-actions.md), which replaces this fix.

@@ -6,3 +6,5 @@ With a typed id that was used before and a lost reply, a refused stop "had arriv
 first attempt, and older orders do not count. Test: `tests/web/ticket.test.js`, "an earlier order with a typed id". It was
 not run without the fix. Cost: none. A retry that differs only in reduce-only, time in force or slippage still counts as the
 same order, because a reload resets those.
+
+**Later.** [The page no longer retries](../decisions/unresolved-actions.md), which replaces this fix.

@@ -16,3 +16,5 @@ the bug. The gateway does not show an order's slippage, so that is not compared.
 
 **Without the fix.** The test fails if the options are not compared. With the fix, the tester's script shows "had arrived, and is not
 reduce-only. The order with your other options was not placed", which matches the chain, and still exits with 1.
+
+**Later.** [The page no longer retries](../decisions/unresolved-actions.md), which replaces this fix.

@@ -12,3 +12,5 @@
 release 0.4.0 and passes with the fix.
 
 **Cost.** None.
+
+**Later.** [The page no longer retries](../decisions/unresolved-actions.md), which replaces this fix.

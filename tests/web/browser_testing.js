@@ -25,7 +25,12 @@ after(() => browser?.close());
 
 /** The test fails if the page throws, opens a dialog, breaks its security policy or calls another origin. */
 export async function openPage(url, options = {}) {
-  const page = await browser.newPage({ viewport: { width: 1440, height: 900 }, ...options });
+  return openTab(await browser.newContext({ viewport: { width: 1440, height: 900 }, ...options }), url);
+}
+
+/** As `openPage`, in a `context` whose storage the tabs share. */
+export async function openTab(context, url) {
+  const page = await context.newPage();
   page.setDefaultTimeout(120_000);
   page.on("pageerror", (error) => pageProblems.push(error.message));
   page.on("dialog", (dialog) => pageProblems.push(`dialog: ${dialog.message()}`));

@@ -124,14 +124,16 @@ test("resting and stop orders can be cancelled, and refusals name their cause", 
   await page.getByPlaceholder("Now 5×").waitFor();
 });
 
-test("after a lost reply, the ticket says that the outcome is unknown, and a retry does not execute twice", async () => {
+test("after a lost reply, the ticket says that the outcome is unknown, and a second click does not execute twice", async () => {
   const page = await openPage(counterparty.page_url);
   await loseOrderReply(page, { price: "98000", size: "0.01" });
-  await page.click("#submit-order");
-  await waitForText(page, "ticket-message", "duplicated");
+  await page.click("#submit-order", { force: true });
+  await waitForText(page, "ticket-message", "had arrived");
   assert.equal((await counterparty.call("GET", "/fapi/v1/openOrders")).length, 1);
 
+  await page.getByRole("button", { name: "Dismiss" }).click();
   await loseOrderReply(page, { price: "97000", size: "0.01" });
+  await page.check("#additional-order");
   await submitOrder(page, { price: "96000", size: "0.01" });
   await waitForRow(page, "activity", "96,000.0", "Open");
 });
@@ -294,7 +296,7 @@ test("both pages show a halt, and its end", async () => {
     const timeoutReply = { status: 503, json: { code: -1007, msg: "Timeout." } };
     await pages[0].route("**/fapi/v1/order?*", (route) => route.fulfill(timeoutReply), { times: 1 });
     await pages[0].locator("tr", { hasText: "halted" }).getByRole("button").click();
-    await waitForText(pages[0], "cancel-notices", "order halted has no outcome yet");
+    await waitForText(pages[0], "action-notices", "order halted has no outcome yet");
     await waitForRow(pages[1], "validators", "validator-000", "No reply");
     await waitForRow(pages[1], "validators", "validator-003", "Stalled");
     for (const page of pages) {
@@ -306,9 +308,9 @@ test("both pages show a halt, and its end", async () => {
     cluster.signalValidators("SIGCONT", 2);
   }
   for (const page of pages) await page.locator("#banner").waitFor({ state: "hidden" });
-  await waitForText(pages[0], "cancel-notices", "order halted did not take effect. The order is still open.");
-  await pages[0].click("#cancel-notices button");
-  await pages[0].locator("#cancel-notices").waitFor({ state: "hidden" });
+  await waitForText(pages[0], "action-notices", "order halted did not take effect. The order is still open.");
+  await pages[0].click("#action-notices [data-action=cancel]");
+  await pages[0].locator("#action-notices").waitFor({ state: "hidden" });
 
   process.kill(gateway.pid);
   await waitForText(pages[0], "banner", "The gateway does not answer");

@@ -5,7 +5,8 @@ import { fetchJson, ReplyError } from "./polling.js";
 
 /**
  * @typedef {{state: string, finalized_height: number, age_ms: number, epoch?: number,
- *   is_age_estimated?: boolean, needs_outage_acknowledgement?: boolean}} ChainStatus
+ *   is_age_estimated?: boolean, needs_outage_acknowledgement?: boolean,
+ *   has_missing_orders?: boolean}} ChainStatus
  */
 
 const pollIntervalMs = 400;

@@ -6,9 +6,11 @@ import { fetchJson, ReplyError } from "../common/polling.js";
  * @typedef {{symbol: string, baseAsset: string, tick: string, lot: string, state: string}} Market
  * @typedef {{symbol: string, markPrice: string, lastFundingRate: string, nextFundingTime: number}} Quote
  * @typedef {{symbol: string, positionAmt: string, entryPrice: string, markPrice: string, notional: string,
- *   unrealizedProfit: string, liquidationPrice: string, leverage: string, marginType: string}} Position
+ *   unrealizedProfit: string, unsettledFunding: string, isolatedMargin: string, liquidationPrice: string,
+ *   leverage: string, marginType: string}} Position
  * @typedef {{totalWalletBalance: string, totalUnrealizedProfit: string, totalMarginBalance: string,
- *   totalInitialMargin: string, totalMaintMargin: string, availableBalance: string, positions: Position[],
+ *   totalInitialMargin: string, totalMaintMargin: string, totalCrossMarginBalance: string,
+ *   totalCrossMaintMargin: string, availableBalance: string, positions: Position[],
  *   assets: {maxWithdrawAmount: string}[]}} Account
  * @typedef {{clientOrderId: string, symbol: string, side: string, type: ?string, status: string, price: ?string,
  *   stopPrice: ?string, origQty: ?string, executedQty: ?string, origType: ?string, reduceOnly: ?boolean, time: number,
@@ -32,9 +34,6 @@ export const isOpen = ({ stage, status }) => stage === "saved" && ["NEW", "PARTI
 /** @param {Order} order */
 export const hadNoEffect = ({ stage, status, reason }) =>
   stage === "dropped" || status === "REJECTED" || reason === "cancelled_before_arrival";
-/** @param {Order} order */
-export const hasEndedUnfilled = (order) =>
-  hasOutcome(order) && !isOpen(order) && Number(order.executedQty ?? NaN) === 0;
 
 const storageKey = "credentials";
 // Longer than the gateway's own limit for a reply, so that its explanation arrives first.
@@ -65,7 +64,7 @@ export class Gateway {
   /** @type {(method: string, path: string, parameters?: Record<string, string>) => Promise<any>} */
   async sendRequest(method, path, parameters = {}) {
     const encode = (/** @type {string} */ text) => new TextEncoder().encode(text);
-    const query = String(new URLSearchParams({ ...parameters, timestamp: String(Date.now()) }));
+    const query = String(new URLSearchParams({ timestamp: String(Date.now()), ...parameters }));
     const algorithm = { name: "HMAC", hash: "SHA-256" };
     const key = await crypto.subtle.importKey("raw", encode(this.#credentials.apiSecret), algorithm, false, ["sign"]);
     const digest = new Uint8Array(await crypto.subtle.sign(algorithm, key, encode(query)));

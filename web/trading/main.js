@@ -16,8 +16,8 @@ async function logIn() {
   if (credentials) {
     const gateway = new Gateway(credentials);
     try {
-      await gateway.sendRequest("GET", "tuvalo/v1/account");
-      workspace ??= new Workspace(gateway);
+      const identity = await gateway.sendRequest("GET", "tuvalo/v1/account");
+      workspace ??= new Workspace(gateway, identity);
     } catch (error) {
       needsLoginRetry = !(error instanceof ReplyError) || error.code === errorCodes.unavailable;
       setContent("login-message", getErrorMessage(error));

@@ -29,6 +29,11 @@ function createPositionSize({ positionAmt }) {
   return Number(positionAmt) > 0 ? createSpan("good", `Long ${size}`) : createSpan("bad", `Short ${size}`);
 }
 
+/** @param {Position} position */
+function formatMargin({ marginType, leverage, isolatedMargin }) {
+  return `${formatName(marginType)} ${leverage}×${marginType === "isolated" ? `, ${formatMoney(isolatedMargin)}` : ""}`;
+}
+
 /** @type {Column<Position>[]} */
 const positionColumns = [
   ["Size", createPositionSize],
@@ -37,7 +42,8 @@ const positionColumns = [
   ["Mark price", (position) => formatPrice(position.markPrice), "number"],
   ["Liquidation price", (position) => formatPrice(position.liquidationPrice), "number"],
   ["Unrealized PnL", (position) => createProfit(position.unrealizedProfit), "number"],
-  ["Margin", (position) => `${formatName(position.marginType)} ${position.leverage}×`, "muted"],
+  ["Of it, funding", (position) => createProfit(-Number(position.unsettledFunding)), "number"],
+  ["Margin", formatMargin, "muted"],
   ["", ({ symbol }) => createElement("button", { "data-action": "close", "data-symbol": symbol }, "Close…"), "number"],
 ];
 
@@ -53,6 +59,12 @@ export function renderAccount(account, markets) {
   const marketColumn = ["Market", ({ symbol }) => createMarketName(symbol, markets)];
   const positions = account.positions.filter((position) => Number(position.positionAmt) !== 0);
   setTable("positions", [marketColumn, ...positionColumns], positions, "No open positions.");
+  // These two decide the liquidation of the cross positions, and equal the totals unless a position is isolated.
+  /** @type {[string, string][]} */
+  const crossFacts = [
+    ["Cross equity", formatMoney(account.totalCrossMarginBalance)],
+    ["Cross maintenance", formatMoney(account.totalCrossMaintMargin)],
+  ];
   setContent(
     "account",
     createFacts([
@@ -61,6 +73,7 @@ export function renderAccount(account, markets) {
       ["Unrealized PnL", createProfit(account.totalUnrealizedProfit)],
       ["Initial margin", formatMoney(account.totalInitialMargin)],
       ["Maintenance margin", formatMoney(account.totalMaintMargin)],
+      ...(positions.some(({ marginType }) => marginType === "isolated") ? crossFacts : []),
       ["Available", formatMoney(account.availableBalance)],
     ]),
   );
@@ -133,8 +146,8 @@ export const orderTermColumns = [
 
 export const unreadOrdersText = "The gateway has not given the orders yet.";
 
-/** @param {Order[] | undefined} orders */
-export function renderRecentOrders(orders) {
+/** @type {(orders: Order[] | undefined, hasMissingOrders: boolean) => void} */
+export function renderRecentOrders(orders, hasMissingOrders) {
   /** @type {Column<Order>[]} */
   const columns = [
     ...orderTermColumns,
@@ -143,6 +156,9 @@ export function renderRecentOrders(orders) {
     ["Saved", (order) => formatLatency(order, order.savedTimeUs), "number"],
     ["Block", (order) => formatDecimal(order.height ?? "–"), "number muted"],
   ];
-  setContent("activity-note", "Pre-confirmed: a leader promised to include it. Saved: it executed in a final block.");
-  setTable("activity", columns, orders ?? [], orders ? "No orders yet." : unreadOrdersText);
+  const legend = "Pre-confirmed: a leader promised to include it. Saved: it executed in a final block.";
+  const warning = "Orders that ended while the gateway was not running may be missing.";
+  setContent("activity-note", hasMissingOrders ? createSpan("warning", `${warning} `) : "", legend);
+  const emptyText = hasMissingOrders ? "The gateway has seen no orders." : "No orders yet.";
+  setTable("activity", columns, orders ?? [], orders ? emptyText : unreadOrdersText);
 }

@@ -2,22 +2,24 @@
 import { createFacts, createSpan, getElement, getInput, onSubmit, setContent } from "../common/dom.js";
 import { formatDecimal, formatMoney, formatName, getErrorMessage } from "../common/format.js";
 import { marketRestrictions } from "../common/market_state.js";
-import { ReplyError } from "../common/polling.js";
-import { errorCodes, hadNoEffect, hasEndedUnfilled, hasOutcome, isOpen } from "./gateway.js";
+import { hadNoEffect, hasOutcome, isOpen } from "./gateway.js";
 import { createOutcome } from "./tables.js";
-import { formatTerms, UnresolvedOrders } from "./unresolved_orders.js";
+import { describeOutcome } from "./unresolved_actions.js";
 
 /** @import { ChainStatus } from "../common/chain_status.js" */
+/** @import { Action } from "./action_store.js" */
 /** @import { Gateway, Market, Order, Position } from "./gateway.js" */
-/** @typedef {"done" | "refused" | "unknown"} Outcome */
+/** @import { UnresolvedActions } from "./unresolved_actions.js" */
 
-// The browser repeats a request whose connection closes. The repeat can get these errors although the first executed.
-const repeatErrorCodes = [
-  errorCodes.duplicateId,
-  errorCodes.timestamp,
-  errorCodes.unavailable,
-  errorCodes.notAuthorized,
-];
+// By the name of the gateway's parameter.
+const fieldIds = {
+  type: "order-type",
+  quantity: "size",
+  price: "price",
+  timeInForce: "time-in-force",
+  maxSlippageBps: "slippage",
+  stopPrice: "trigger-price",
+};
 // A sentence with the limit that was broken follows the code.
 const refusalCodePattern = /^The chain refused the action: \w+\. (?=.)/;
 
@@ -26,21 +28,8 @@ const getSide = () => getSideInputs().find((input) => input.checked)?.value ?? "
 /** @param {string} id */
 const getValue = (id) => getInput(id).value.trim();
 
-/** Nothing for an error that does not come from the gateway. @param {unknown} error */
-const getErrorCode = (error) => (error instanceof ReplyError && Number(error.code) < 0 ? error.code : undefined);
-/** @param {unknown} error */
-const mayAnswerRepeat = (error) => repeatErrorCodes.includes(getErrorCode(error) ?? 0);
-
-/** @type {(error?: unknown) => Outcome} */
-function showFailure(error) {
-  if ([undefined, errorCodes.unknownOutcome].includes(getErrorCode(error))) {
-    const advice = "The outcome is unknown, and the action may still execute. Check Recent orders.";
-    setContent("ticket-message", createSpan("warning", advice));
-    return "unknown";
-  }
-  setContent("ticket-message", createSpan("bad", getErrorMessage(error).replace(refusalCodePattern, "Refused. ")));
-  return "refused";
-}
+/** @param {string} id */
+export const getCancelKey = (id) => `cancel:${id}`;
 
 /** A disabled field is neither validated nor sent. @type {(id: string, isUsed: boolean) => void} */
 function setFieldUsed(id, isUsed) {
@@ -48,17 +37,11 @@ function setFieldUsed(id, isUsed) {
   getInput(id).closest("label")?.toggleAttribute("hidden", !isUsed);
 }
 
-/**
- * A retry is matched without the options that a reload resets, so the order that had arrived can have others.
- * @type {(order: Order, parameters: Record<string, string>) => string}
- */
-function describeArrival({ reduceOnly, timeInForce }, parameters) {
-  const differences = [];
-  if (reduceOnly === (parameters.reduceOnly !== "true"))
-    differences.push(reduceOnly ? "reduce-only" : "not reduce-only");
-  if (timeInForce && parameters.timeInForce && timeInForce !== parameters.timeInForce) differences.push(timeInForce);
-  if (differences.length === 0) return " had arrived, and was not duplicated.";
-  return ` had arrived, and is ${differences.join(" and ")}. The order with your other options was not placed.`;
+/** @param {Record<string, string>} parameters */
+function formatTerms({ side, type, quantity, symbol, price, stopPrice, reduceOnly }) {
+  const prices = `${price ? ` at ${price}` : ""}${stopPrice ? `, trigger ${stopPrice}` : ""}`;
+  const option = reduceOnly === "true" ? ", reduce only" : "";
+  return `${formatName(type)} ${side.toLowerCase()} ${quantity} ${symbol}${prices}${option}`;
 }
 
 export class Ticket {
@@ -72,22 +55,27 @@ export class Ticket {
   #isSending = false;
   #positionSize = 0;
   #hasChosenReduceOnly = false;
-  #unresolvedOrders;
-  /** The order that the ticket's message follows. @type {{id: string, note: string, order?: Order} | undefined} */
+  #actions;
+  /** The open order that the ticket's message follows. @type {Order | undefined} */
   #shownOrder;
+  /** The action whose outcome the ticket's message awaits. @type {{action: Action, editCount: number} | undefined} */
+  #awaitedAction;
   #editCount = 0;
+  /** The keys of the earlier orders that the trader has confirmed the next order to be in addition to. */
+  #confirmedKeys = new Set();
 
   /**
    * @param {Gateway} gateway
+   * @param {UnresolvedActions} actions
    * @param {() => void} onAccountChange
    */
-  constructor(gateway, onAccountChange) {
+  constructor(gateway, actions, onAccountChange) {
     this.#gateway = gateway;
+    this.#actions = actions;
     this.#onAccountChange = onAccountChange;
-    this.#unresolvedOrders = new UnresolvedOrders(gateway, (id, order) => {
-      if (this.#shownOrder?.id !== id || this.#shownOrder.order) return;
-      if (order) this.#showOrder(order);
-      else setContent("ticket-message", createSpan("bad", `Order ${id} had no effect.`));
+    getElement("additional-order").addEventListener("input", () => {
+      const orders = getInput("additional-order").checked ? actions.listUnconfirmedOrders() : [];
+      this.#confirmedKeys = new Set(orders.map(({ key }) => key));
     });
     getElement("reduce-only").addEventListener("input", () => (this.#hasChosenReduceOnly = true));
     getElement("ticket").addEventListener("input", () => {
@@ -136,26 +124,53 @@ export class Ticket {
     getInput("size").focus();
   }
 
-  /** @type {(symbol: string, id: string) => Promise<Outcome>} */
+  /** @type {(symbol: string, id: string) => Promise<void>} */
   cancelOrder(symbol, id) {
-    return this.#sendAction("DELETE", "order", { symbol, origClientOrderId: id }, (order) => {
-      this.#unresolvedOrders.removeOrder(id);
-      this.#showOrder(order);
-    });
+    const description = `The cancel of ${symbol} order ${id}`;
+    return this.#sendAction({ kind: "cancel", key: getCancelKey(id), symbol, target: id, description });
   }
 
   /** Keeps the message about an open order current. @param {Order[]} orders */
   setRecentOrders(orders) {
-    const { id, note, order: shown } = this.#shownOrder ?? {};
-    const order = orders.find(({ clientOrderId }) => clientOrderId === id);
+    const shown = this.#shownOrder;
+    const order = orders.find(({ clientOrderId }) => clientOrderId === shown?.clientOrderId);
     if (shown && order && isOpen(shown) && hasOutcome(order) && order.updateTime > shown.updateTime)
-      this.#showOrder(order, note);
+      this.#showOrder(order);
   }
 
-  /** @type {(order: Order, note?: string) => void} */
-  #showOrder(order, note = "") {
-    this.#shownOrder = { id: order.clientOrderId, note, order };
-    setContent("ticket-message", createOutcome(order), ` ${order.clientOrderId}${note}`);
+  /** Call it when the unresolved actions or their outcomes have changed. */
+  showOutcomes() {
+    const awaited = this.#awaitedAction;
+    const outcome = awaited && this.#actions.findOutcome(awaited.action.key);
+    if (awaited && !outcome) this.#showMessage();
+    if (awaited && outcome && outcome.state !== "unknown") {
+      this.#showMessage(`${awaited.action.description} `, ...describeOutcome(awaited.action, outcome));
+      const order = awaited.action.kind === "order" && outcome.state === "executed" ? outcome.order : undefined;
+      this.#shownOrder = order ?? undefined;
+      if (order) this.#resetFields(order, awaited.editCount);
+    }
+    this.#render();
+  }
+
+  /** @param {...(Node | string | number)} content */
+  #showMessage(...content) {
+    this.#shownOrder = this.#awaitedAction = undefined;
+    setContent("ticket-message", ...content);
+  }
+
+  /** @param {Order} order */
+  #showOrder(order) {
+    this.#showMessage(createOutcome(order), ` ${order.clientOrderId}`);
+    this.#shownOrder = order;
+  }
+
+  /** @param {unknown} error */
+  #showError(error) {
+    this.#showMessage(createSpan("bad", getErrorMessage(error).replace(refusalCodePattern, "Refused. ")));
+  }
+
+  #needsConfirmation() {
+    return this.#actions.listUnconfirmedOrders().some(({ key }) => !this.#confirmedKeys.has(key));
   }
 
   #render() {
@@ -187,87 +202,64 @@ export class Ticket {
     setContent("estimate", createFacts([["Order value, USD", value > 0 ? formatMoney(value) : "–"]]));
     const label = `${formatName(getSide())} ${formatDecimal(getValue("size"))} ${baseAsset}`;
     setContent("submit-order", takesOrders ? label : "Trading is unavailable");
-    getInput("submit-order").disabled = !takesOrders || !this.#market || this.#isSending;
+    const earlierCount = this.#actions.listUnconfirmedOrders().length;
+    setFieldUsed("additional-order", earlierCount > 0);
+    const earlierOrders = earlierCount === 1 ? "the order" : `the ${earlierCount} orders`;
+    setContent("additional-label", `In addition to ${earlierOrders} at the top of the page`);
+    getInput("additional-order").checked = earlierCount > 0 && !this.#needsConfirmation();
+    getInput("submit-order").disabled = !takesOrders || !this.#market || this.#isSending || this.#needsConfirmation();
   }
 
   async #placeOrder() {
+    const symbol = this.#market?.symbol ?? "";
     /** @type {Record<string, string>} */
-    const parameters = { symbol: this.#market?.symbol ?? "", side: getSide(), newOrderRespType: "RESULT" };
+    const parameters = { symbol, side: getSide(), newOrderRespType: "RESULT" };
     parameters.reduceOnly = String(getInput("reduce-only").checked);
-    const fieldIds = {
-      type: "order-type",
-      quantity: "size",
-      price: "price",
-      timeInForce: "time-in-force",
-      maxSlippageBps: "slippage",
-      stopPrice: "trigger-price",
-    };
     for (const [name, id] of Object.entries(fieldIds)) {
       if (!getInput(id).disabled) parameters[name] = getValue(id);
     }
+    const typedId = getValue("client-order-id");
+    const id = typedId || `web-${crypto.randomUUID().slice(-12)}`;
     const editCount = this.#editCount;
     this.#isSending = true;
     this.#render();
-    this.#showProgress();
+    this.#showMessage(createSpan("muted", "Sending…"));
     try {
-      const order = await this.#sendOrder(parameters, getValue("client-order-id"));
-      if (order && editCount === this.#editCount && order.symbol === this.#market?.symbol) this.#resetFields(order);
+      await this.#checkNewOrder(typedId);
+      const description = `Order ${id} (${formatTerms(parameters)})`;
+      await this.#sendAction(
+        { kind: "order", key: `order:${id}`, symbol, target: id, description },
+        parameters,
+        editCount,
+      );
     } catch (error) {
-      setContent("ticket-message", createSpan("bad", `The order was not sent: ${getErrorMessage(error)}`));
+      this.#showError(`The order was not sent: ${getErrorMessage(error)}`);
     }
     this.#isSending = false;
     this.#render();
-    this.#onAccountChange();
   }
 
   /**
-   * Shows the outcome, and returns the order if the gateway has it. Throws if the browser cannot store its id.
-   * @type {(parameters: Record<string, string>, typedId: string) => Promise<Order | undefined>}
+   * Throws unless the trader knows of every earlier order, and an order with `typedId` can only be the next one. Then
+   * dismisses the notices of the orders that had arrived.
+   * @param {string} typedId
    */
-  async #sendOrder(parameters, typedId) {
-    // The gateway refuses an id that may have executed, so a retry of the same terms reuses the id.
-    const terms = formatTerms(parameters);
-    const { id: unresolvedId, minTimeMs: firstTimeMs = 0 } = this.#unresolvedOrders.findEntry(terms) ?? {};
-    const id = typedId || unresolvedId || `web-${crypto.randomUUID().slice(-12)}`;
-    const isRetry = id === unresolvedId;
-    const minTimeMs = typedId && !isRetry ? Date.now() : firstTimeMs;
-    this.#unresolvedOrders.addOrder(id, terms, minTimeMs);
-    try {
-      const { order, hadArrived } = await this.#postOrder({ ...parameters, newClientOrderId: id }, minTimeMs);
-      if (order.stage === "dropped") this.#unresolvedOrders.keepOrder(id);
-      else this.#unresolvedOrders.removeOrder(id);
-      if (isRetry && !typedId && hadArrived && hasEndedUnfilled(order)) return this.#sendOrder(parameters, "");
-      this.#showOrder(order, hadArrived ? describeArrival(order, parameters) : "");
-      return order;
-    } catch (error) {
-      const isUnknown = showFailure(error) === "unknown";
-      if (isUnknown || isRetry) this.#unresolvedOrders.keepOrder(id);
-      else this.#unresolvedOrders.removeOrder(id);
-      if (isUnknown) this.#shownOrder = { id, note: "" };
-      if (isUnknown && getValue("client-order-id") === id) getInput("client-order-id").value = "";
-      return undefined;
+  async #checkNewOrder(typedId) {
+    const earlier = typedId ? await this.#gateway.fetchOrder(typedId) : null;
+    await this.#actions.readActions();
+    const orders = this.#actions.listUnconfirmedOrders();
+    if ((earlier && !hadNoEffect(earlier)) || orders.some(({ target }) => target === typedId))
+      throw new Error(`an earlier order has the client order id ${typedId}.`);
+    if (this.#needsConfirmation()) throw new Error("another tab has sent one. See the notice at the top of the page.");
+    for (const { key } of orders) {
+      if (this.#actions.findOutcome(key)?.state === "executed") await this.#actions.removeAction(key);
     }
+    this.#confirmedKeys.clear();
   }
 
-  /**
-   * Throws the gateway's error only if the order had no effect. One from before `minTimeMs` is another order.
-   * @type {(parameters: Record<string, string>, minTimeMs: number) => Promise<{order: Order, hadArrived: boolean}>}
-   */
-  async #postOrder(parameters, minTimeMs) {
-    try {
-      return { order: await this.#gateway.sendRequest("POST", "fapi/v1/order", parameters), hadArrived: false };
-    } catch (error) {
-      if (!mayAnswerRepeat(error)) throw error;
-      const order = await this.#gateway.fetchOrder(parameters.newClientOrderId).catch((cause) => {
-        throw new Error("the order could not be read", { cause });
-      });
-      if (!order || hadNoEffect(order) || order.time < minTimeMs) throw error;
-      return { order, hadArrived: true };
-    }
-  }
-
-  /** @param {Order} order */
-  #resetFields(order) {
+  /** Leaves the fields alone if they have changed since `editCount`. @type {(order: Order, editCount: number) => void} */
+  #resetFields(order, editCount) {
+    if (editCount !== this.#editCount || order.symbol !== this.#market?.symbol) return;
     getInput("client-order-id").value = "";
     const isUnfinishedClose =
       order.reduceOnly && !isOpen(order) && order.status !== "FILLED" && order.reason !== "reduce_only";
@@ -275,11 +267,6 @@ export class Ticket {
     this.#hasChosenReduceOnly = false;
     // An empty size keeps a second click from repeating the order.
     getInput("size").value = "";
-  }
-
-  #showProgress() {
-    this.#shownOrder = undefined;
-    setContent("ticket-message", createSpan("muted", "Sending…"));
   }
 
   async #acknowledgeOutage() {
@@ -293,36 +280,32 @@ export class Ticket {
 
   async #setLeverage() {
     const [symbol, leverage] = [this.#market?.symbol ?? "", getValue("leverage")];
-    if (!/^[1-9]\d{0,3}$/.test(leverage)) {
-      this.#shownOrder = undefined;
-      setContent(
-        "ticket-message",
-        createSpan("bad", "The leverage must be a whole number, from 1 to the market's maximum."),
-      );
-      return;
-    }
-    await this.#sendAction("POST", "leverage", { symbol, leverage }, () =>
-      setContent("ticket-message", `${symbol} has ${leverage}× leverage.`),
-    );
+    if (!/^[1-9]\d{0,3}$/.test(leverage))
+      return this.#showError("The leverage must be a whole number, from 1 to the market's maximum.");
     getInput("leverage").value = "";
+    const description = `A leverage of ${leverage}× in ${symbol}`;
+    await this.#sendAction({ kind: "leverage", key: crypto.randomUUID(), symbol, target: leverage, description });
   }
 
-  /**
-   * @param {string} method
-   * @param {string} name The endpoint, under /fapi/v1/.
-   * @param {Record<string, string>} parameters
-   * @param {(reply: any) => void} showReply
-   * @returns {Promise<Outcome>}
-   */
-  async #sendAction(method, name, parameters, showReply) {
-    this.#showProgress();
+  /** @type {(action: Action, parameters?: Record<string, string>, editCount?: number) => Promise<void>} */
+  async #sendAction(action, parameters = {}, editCount = 0) {
+    this.#showMessage(createSpan("muted", "Sending…"));
     try {
-      showReply(await this.#gateway.sendRequest(method, `fapi/v1/${name}`, parameters));
-      return "done";
+      const reply = await this.#actions.sendAction(action, parameters);
+      if (!reply) {
+        const advice = "The outcome is unknown, and the action may still execute. A notice follows it.";
+        this.#showMessage(createSpan("warning", advice));
+        this.#awaitedAction = { action, editCount };
+        this.showOutcomes();
+      } else if (action.kind === "leverage") {
+        this.#showMessage(`${action.symbol} has ${action.target}× leverage.`);
+      } else {
+        this.#showOrder(reply);
+        if (action.kind === "order") this.#resetFields(reply, editCount);
+      }
     } catch (error) {
-      return showFailure(mayAnswerRepeat(error) ? undefined : error);
-    } finally {
-      this.#onAccountChange();
+      this.#showError(error);
     }
+    this.#onAccountChange();
   }
 }

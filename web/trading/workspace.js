@@ -2,6 +2,7 @@
 import { createElement, createFacts, createSpan, getElement, getInput, onAction, setContent } from "../common/dom.js";
 import { formatDecimal, formatDuration, formatName } from "../common/format.js";
 import { fetchJson, startPolling } from "../common/polling.js";
+import { ActionStore } from "./action_store.js";
 import { Chart } from "./chart.js";
 import { fetchMarkets, hasOutcome } from "./gateway.js";
 import { OpenOrders } from "./open_orders.js";
@@ -9,9 +10,11 @@ import { Statement } from "./statement.js";
 import { createMarketName, maxRowCount, renderAccount, renderRecentOrders } from "./tables.js";
 import { Ticket } from "./ticket.js";
 import { initializeTransfers, renderWithdrawable } from "./transfers.js";
+import { UnresolvedActions } from "./unresolved_actions.js";
 
 /** @import { Level } from "./chart.js" */
 /** @import { Account, Gateway, Market, Order, Quote } from "./gateway.js" */
+/** @import { Identity } from "./transfers.js" */
 /** @import { ChainStatus } from "../common/chain_status.js" */
 
 const maxChartOrderCount = 8;
@@ -35,15 +38,25 @@ export class Workspace {
   #statement;
   /** @type {ChainStatus | undefined} */
   #status;
-  #hasIdentity = false;
   #refreshPrices = () => {};
 
-  /** @param {Gateway} gateway */
-  constructor(gateway) {
+  /**
+   * @param {Gateway} gateway
+   * @param {Identity} identity
+   */
+  constructor(gateway, identity) {
     this.#gateway = gateway;
     this.#statement = new Statement(gateway);
-    this.ticket = new Ticket(gateway, () => [refreshOrders, refreshOpenOrders, refreshAccount].forEach((run) => run()));
-    this.#openOrders = new OpenOrders(this.ticket, () => this.#renderActivity());
+    initializeTransfers(identity);
+    const store = new ActionStore(`${identity.chainId}/${identity.accountId}`);
+    const actions = new UnresolvedActions(gateway, store, () => {
+      this.ticket.showOutcomes();
+      if (getChoice("tabs") === "open") this.#renderActivity();
+    });
+    this.ticket = new Ticket(gateway, actions, () =>
+      [refreshOrders, refreshOpenOrders, refreshAccount].forEach((run) => run()),
+    );
+    this.#openOrders = new OpenOrders(this.ticket, actions);
     const refreshOrders = startPolling("the orders", 300, () => this.#updateRecentOrders());
     const refreshOpenOrders = startPolling("the open orders", 700, () => this.#updateOpenOrders());
     const refreshAccount = startPolling("the account", 700, () => this.#updateAccount());
@@ -161,8 +174,6 @@ export class Workspace {
   }
 
   async #updateAccount() {
-    if (!this.#hasIdentity) initializeTransfers(await this.#gateway.sendRequest("GET", "tuvalo/v1/account"));
-    this.#hasIdentity = true;
     /** @type {Account} */
     const account = await this.#gateway.sendRequest("GET", "fapi/v3/account");
     this.#account = account;
@@ -178,8 +189,7 @@ export class Workspace {
   }
 
   async #updateOpenOrders() {
-    const status = this.#status;
-    this.#openOrders.setOrders(await this.#gateway.fetchOpenOrders(), status);
+    this.#openOrders.setOrders(await this.#gateway.fetchOpenOrders());
     const openCount = this.#openOrders.orders.filter(hasOutcome).length;
     const pendingCount = this.#openOrders.orders.length - openCount;
     setContent("open-label", `Open orders (${openCount}${pendingCount > 0 ? `, ${pendingCount} pending` : ""})`);
@@ -195,7 +205,7 @@ export class Workspace {
 
   #renderActivity() {
     const tab = getChoice("tabs");
-    if (tab === "orders") renderRecentOrders(this.#recentOrders);
+    if (tab === "orders") renderRecentOrders(this.#recentOrders, Boolean(this.#status?.has_missing_orders));
     else if (tab === "open") this.#openOrders.renderTable();
     else this.#statement.renderTable();
   }
