@@ -159,7 +159,7 @@ TEST_F(Epochs, ValidatorDownForSeveralEpochsCatchesUp) {
   expect_clean_history();
 }
 
-TEST_F(Epochs, AValidatorJoinsAndAnotherRotatesItsKeyInVersion2) {
+TEST_F(Epochs, AValidatorJoinsAndAnotherRotatesItsKeyAfterAGenesisOfVersion2) {
   start({.protocol_version = 2});
   Operators operators(*cluster);
   operators.rotate_consensus_key(1);
@@ -169,7 +169,7 @@ TEST_F(Epochs, AValidatorJoinsAndAnotherRotatesItsKeyInVersion2) {
     return validators.size() == 5 && validators[4].stake.value > 0 &&
            validators[1].consensus_key == make_next_consensus_key(1).get_public_key();
   }));
-  EXPECT_EQ(cluster->checker.get_epoch_info().get_version(), 2);
+  EXPECT_EQ(cluster->checker.get_epoch_info().get_version(), protocol::last_frozen_version + 1);
   expect_clean_history();
 }
 

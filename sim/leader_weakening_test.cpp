@@ -79,7 +79,7 @@ class LateOrderTest : public ClusterTest {
 
 TEST_F(LateOrderTest, ALeaderThatIgnoresStreamGapsPromisesOneThatIsSkipped) {
   active_weakening = Weakening::stream_gaps_ignored;
-  start({.protocol_version = 2});
+  start();
   delay_orders();
   active_weakening = Weakening::none;
   traders[1].stop_trading();
@@ -89,13 +89,7 @@ TEST_F(LateOrderTest, ALeaderThatIgnoresStreamGapsPromisesOneThatIsSkipped) {
   EXPECT_THAT(cluster->checker.get_violation(), testing::HasSubstr("kept its promise"));
 }
 
-TEST_F(LateOrderTest, Version2SkipsNoneWhosePromiseIsKept) {
-  start({.protocol_version = 2});
-  delay_orders();
-  expect_clean_history();
-}
-
-TEST_F(LateOrderTest, Version3SkipsNoneWhosePromiseIsKept) {
+TEST_F(LateOrderTest, TheChainSkipsNoneWhosePromiseIsKept) {
   start();
   delay_orders();
   expect_clean_history();

@@ -10,13 +10,6 @@ AccountId get_operator_id(ValidatorIndex validator) {
   return crypto::derive_account_id(make_operator_key(validator).get_public_key());
 }
 
-// Protocol version 2 takes joins and key changes without their proofs.
-Operation remove_key_proof(const Operation& operation) {
-  if (const auto* proven = std::get_if<ProvenJoin>(&operation)) return proven->join;
-  if (const auto* proven = std::get_if<ProvenDescriptor>(&operation)) return proven->update;
-  return operation;
-}
-
 }  // namespace
 
 Operators::Operators(Cluster& cluster) : cluster_(cluster) { tick(); }
@@ -71,10 +64,7 @@ void Operators::submit_due_operations(const execution::StakingView& view) {
     const auto found = view.operators.find(get_operator_id(validator));
     if (found == view.operators.end() || found->second.nonce >= operations.size()) continue;
     const uint64_t nonce = found->second.nonce;
-    const Operation operation = cluster_.genesis.protocol_version < execution::key_proof_version
-                                    ? remove_key_proof(operations[nonce])
-                                    : operations[nonce];
-    cluster_.submit_record(OperatorRequest{nonce, view.height + 1000, operation}, make_operator_key(validator));
+    cluster_.submit_record(OperatorRequest{nonce, view.height + 1000, operations[nonce]}, make_operator_key(validator));
   }
 }
 

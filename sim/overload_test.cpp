@@ -68,8 +68,7 @@ class Overload : public testing::Test {
         .epoch_blocks = 10'000,
         .snapshot_blocks = snapshot_blocks,
         .max_direct_bytes_per_second = static_cast<uint64_t>(configured_link_factor * link_bytes_per_second / 8),
-        .max_guard_push_orders_per_second = max_guard_rate,
-        .protocol_version = protocol_version});
+        .max_guard_push_orders_per_second = max_guard_rate});
     processor_time.emplace(cluster->scheduler);
     cluster->start_all();
     ASSERT_TRUE(wait_until([&] { return cluster->has_caught_up(protocol::Height(10)); }));
@@ -172,7 +171,6 @@ class Overload : public testing::Test {
   double link_bytes_per_second = 0;
   double configured_link_factor = 1;  // how much faster the validators take their links to be
   uint64_t snapshot_blocks = 10'000;
-  protocol::ProtocolVersion protocol_version = protocol::latest_protocol_version;
   std::optional<Cluster> cluster;
   std::optional<ProcessorTime> processor_time;
   std::deque<LoadGenerator> generators;

@@ -9,19 +9,12 @@ import { runProgram, waitUntil } from "../harness/devnet.js";
 import { Gateway } from "../harness/gateway.js";
 import * as observations from "../harness/observations.js";
 import * as sample from "./release_sample_testing.js";
-import { devnet, expected, observer, validators } from "./release_sample_testing.js";
+import { devnet, expected, validators } from "./release_sample_testing.js";
 
 /** @type {Gateway} */
 let gateway;
 
 sample.defineRestartTests("0.3.0");
-
-test("the epoch of 72,000 blocks ends, and the next has version 2", async () => {
-  const staking = await sample.waitForProtocolVersion(2);
-  assert.equal(staking.parameters.epoch_blocks, 72_000);
-  assert.equal(staking.epoch, (await observations.waitForBlock(observer, expected.blocks.length)).epoch + 1);
-  await observations.waitForBlock(observer, staking.height);
-});
 
 sample.defineStoredDataTests();
 

@@ -69,9 +69,21 @@ export function defineRestartTests(release) {
       assert.equal((await observations.fetchJson(`${node.http_url}/v1/chain`)).chain_id, expected.chainId);
     }
   });
+
+  test("the epoch of 72,000 blocks ends without a vote, and every node continues on version 4", async () => {
+    const staking = await waitUntil("version 4 has started", async () => {
+      const reply = await observations.fetchJson(`${validators[0].http_url}/v1/staking`);
+      return reply?.protocol_version === 4 && reply;
+    });
+    assert.equal(staking.parameters.epoch_blocks, 72_000);
+    assert.equal(staking.epoch, (await observations.waitForBlock(observer, expected.blocks.length)).epoch + 1);
+    const blocks = await Promise.all(
+      [...validators, observer].map((node) => observations.waitForBlock(node, staking.height)),
+    );
+    assert.equal(new Set(blocks.map((block) => block.result_root)).size, 1);
+  });
 }
 
-/** Defines tests that only read, so they may be repeated. */
 export function defineStoredDataTests() {
   test("statements, balances, positions and resting orders are unchanged", async () => {
     for (const [index, oldEntries] of expected.statements.entries()) {
@@ -112,11 +124,20 @@ export function defineStoredDataTests() {
   });
 }
 
-/** Returns the first reply of /v1/staking that has `version`. @param {number} version */
-export function waitForProtocolVersion(version) {
-  return waitUntil(`version ${version} has started`, async () => {
-    const reply = await observations.fetchJson(`${validators[0].http_url}/v1/staking`);
-    return reply?.protocol_version === version && reply;
+/** Defines the tests of what release 0.3.0 did not store. */
+export function defineStateFileTests() {
+  test("history resumes from its state file", async () => {
+    const stateOptions = ["--state-file", join(devnet.directory, "history-state")];
+    const resumed = await observations.readStatement(devnet, observer, 5, ...stateOptions);
+    assert.ok(resumed.length >= expected.statements[5].length);
+    assert.deepEqual(resumed, (await observations.readStatement(devnet, observer, 5)).slice(0, resumed.length));
+  });
+
+  test("a credited deposit is not queued again", async () => {
+    const { status, body } = await observations.callOperator(devnet, validators[0], "/v1/deposits", {
+      deposits: [formatStoredDeposit()],
+    });
+    assert.deepEqual([status, body.queued_count], [200, 0]);
   });
 }
 
@@ -142,3 +163,5 @@ export async function checkGatewayTrading(gateway) {
   assert.equal(new Set(blocks.map((block) => block.result_root)).size, 1);
   for (const validator of validators) assert.equal(await readMetric(validator, "result_mismatches_total"), 0);
 }
+
+const formatStoredDeposit = () => expected.deposit;
