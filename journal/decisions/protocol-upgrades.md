@@ -68,3 +68,5 @@ the gap between the epochs, which is from four.
 
 Two larger samples with other seeds, of 400 blocks and about 2,600 and 3,100 trades, also replayed with no mismatch. They are not
 committed. With one version check removed on purpose (operators' withdrawals to the zero address), the replay test fails.
+
+Release 0.5.0 is left in the same way; see [frozen-versions.md](frozen-versions.md).
