@@ -20,7 +20,7 @@ sample.defineStoredDataTests();
 
 test("a deposit that version 1 credited is reported, and not queued again", async () => {
   const { body } = await observations.callOperator(devnet, validators[0], "/v1/deposits", {
-    deposits: [expected.deposit],
+    deposits: [sample.formatStoredDeposit()],
   });
   assert.deepEqual([body.queued_count, body.unverified_ids], [0, [expected.deposit.id]]);
 });

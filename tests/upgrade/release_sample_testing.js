@@ -164,4 +164,4 @@ export async function checkGatewayTrading(gateway) {
   for (const validator of validators) assert.equal(await readMetric(validator, "result_mismatches_total"), 0);
 }
 
-const formatStoredDeposit = () => expected.deposit;
+export const formatStoredDeposit = () => expected.deposit;
