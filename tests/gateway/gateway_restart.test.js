@@ -114,10 +114,13 @@ async function retryAfterPowerLoss() {
   process.kill(gateway.pid, "SIGKILL");
   await devnet.waitForHeight((await devnet.getHeight()) + 5);
   await rm(journal, { recursive: true });
+  await stopProcess((await devnet.devnet.readNodes()).observers[0]);
   gateway = await devnet.startGateway(1);
   assert.equal((await placeOrder(gateway, "unsynced", "ACK")).code, -4116);
   assert.equal((await gateway.call("GET", "/fapi/v1/order", { origClientOrderId: "unsynced" })).code, -1007);
   assert.equal(await getPositionLots(gateway), initialLots + 1);
+  await devnet.startValidators();
+  assert.equal((await getOrder(gateway, "unsynced")).status, "FILLED");
 }
 
 async function retryAfterTheChainForgotTheId() {

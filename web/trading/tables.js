@@ -73,8 +73,8 @@ export function renderAccount(account, markets) {
       ["Unrealized PnL", createProfit(account.totalUnrealizedProfit)],
       ["Initial margin", formatMoney(account.totalInitialMargin)],
       ["Maintenance margin", formatMoney(account.totalMaintMargin)],
-      ...(positions.some(({ marginType }) => marginType === "isolated") ? crossFacts : []),
       ["Available", formatMoney(account.availableBalance)],
+      ...(positions.some(({ marginType }) => marginType === "isolated") ? crossFacts : []),
     ]),
   );
 }
