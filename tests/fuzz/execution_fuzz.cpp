@@ -136,13 +136,15 @@ Bytes make_snapshot(ByteView input, ProtocolVersion version) {
   return encode(driver.chain.state, driver.chain.settler);
 }
 
-// Every reachable state must load from its snapshot. Decoding also checks that money and stake are conserved.
+// Every reachable state must load from its snapshot, and migrate. Decoding also checks that money and stake are
+// conserved.
 template <ProtocolVersion version>
 void run_execution(ByteView input) {
   const Bytes snapshot = make_snapshot(input, version);
-  const Result<Snapshot> decoded = decode<Snapshot>(snapshot);
+  Result<Snapshot> decoded = decode<Snapshot>(snapshot);
   if (!decoded) fmt::print(stderr, "{}\n", decoded.error().message);
   TUVALO_ASSERT(decoded && encode(*decoded) == snapshot);
+  decoded->first.migrate();
 }
 
 template <ProtocolVersion version>

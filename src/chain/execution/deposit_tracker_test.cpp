@@ -6,7 +6,7 @@ namespace tuvalo::execution {
 namespace {
 
 TEST(DepositTrackerTest, ARetractedAttestationCannotBeReplayedFromVersion3) {
-  for (const ProtocolVersion version : {2, 3}) {
+  for (const ProtocolVersion version : {2, 3, 4}) {
     ExecutedChain chain(make_test_genesis(), version);
     const Deposit deposit{7, DepositTarget::insurance_fund, {}, to_usd(900)};
     const std::vector<Bytes> records{chain.attest(0, {deposit}), chain.attest(1, {deposit})};

@@ -32,7 +32,8 @@ std::vector<uint64_t> list_first_fill_numbers(ProtocolVersion version) {
 
 TEST(FillNumbers, AreConsecutiveAcrossEpochsAndSnapshotsFromVersion3) {
   EXPECT_THAT(list_first_fill_numbers(2), testing::ElementsAre(0, 0, 0, 0, 0, 0));
-  EXPECT_THAT(list_first_fill_numbers(3), testing::ElementsAre(1, 1, 3, 3, 5, 5));
+  for (const ProtocolVersion version : {3, 4})
+    EXPECT_THAT(list_first_fill_numbers(version), testing::ElementsAre(1, 1, 3, 3, 5, 5));
 }
 
 TEST(FillNumbers, AnEncodedZeroIsRefused) {

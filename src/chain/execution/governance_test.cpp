@@ -48,13 +48,11 @@ class Version2GovernanceTest : public GovernanceTest {
 
   // `cast_votes` runs in the last blocks of version 2.
   void upgrade_after(const std::function<void()>& cast_votes) {
-    pass_proposal(UpgradeProtocol{3});
     chain.run_blocks(50);
     cast_votes();
-    for (const int validator : {0, 1, 2, 3})
-      run_record(VersionReport{chain.state.get_height(), 3}, make_consensus_key(validator));
+    chain.dealer_version = latest_protocol_version;
     chain.run_to_next_epoch();
-    ASSERT_EQ(get_view().epoch.get_version(), 3);
+    ASSERT_EQ(get_view().epoch.get_version(), last_frozen_version + 1);
   }
 };
 
@@ -318,7 +316,7 @@ TEST_P(VoidVoteTest, ACandidateThatLeavesLosesItsAdmissionVotes) {
   expect_no_vote_from_version_3();
 }
 
-INSTANTIATE_TEST_SUITE_P(Governance, VoidVoteTest, testing::Values(2, 3));
+INSTANTIATE_TEST_SUITE_P(Governance, VoidVoteTest, testing::Values(2, 3, 4));
 
 TEST_F(GovernanceTest, AVoteToEndAPauseRetractsNoVoteToDelist) {
   pass_state(MarketState::paused);

@@ -40,7 +40,8 @@ std::set<size_t> collect_counts_around_stop(ProtocolVersion version, int64_t fil
 
 TEST(PaddingTest, CountsDoNotShowWhenAStopFiresFromVersion3) {
   EXPECT_EQ(collect_counts_around_stop(2, 8), (std::set<size_t>{0, min_padded_count}));
-  EXPECT_EQ(collect_counts_around_stop(3, 8), std::set{min_padded_count});
+  for (const ProtocolVersion version : {3, 4})
+    EXPECT_EQ(collect_counts_around_stop(version, 8), std::set{min_padded_count});
 }
 
 std::set<size_t> collect_counts_around_switch(ProtocolVersion version) {
@@ -57,7 +58,8 @@ std::set<size_t> collect_counts_around_switch(ProtocolVersion version) {
 
 TEST(PaddingTest, CountsDoNotShowWhenASwitchFiresFromVersion3) {
   EXPECT_EQ(collect_counts_around_switch(2), (std::set<size_t>{0, min_padded_count}));
-  EXPECT_EQ(collect_counts_around_switch(3), std::set{min_padded_count});
+  for (const ProtocolVersion version : {3, 4})
+    EXPECT_EQ(collect_counts_around_switch(version), std::set{min_padded_count});
 }
 
 TEST(PaddingTest, KnownIssueK29CountsShowAStopWithManyFills) {

@@ -261,12 +261,15 @@ TEST_F(StakingTest, ANewChainStartsOnTheVersionOfItsGenesis) {
   EXPECT_FALSE(State::create(chain.genesis)->is_frozen());
 }
 
-class Version2StakingTest : public StakingTest {
+class VotedUpgradeTest : public StakingTest, public testing::WithParamInterface<ProtocolVersion> {
  protected:
-  Version2StakingTest() : StakingTest(2) {}
+  VotedUpgradeTest() : StakingTest(GetParam()) {}
 };
+INSTANTIATE_TEST_SUITE_P(From, VotedUpgradeTest, testing::Values(2, latest_protocol_version));
 
-TEST_F(Version2StakingTest, AVersionStartsOnceItIsVotedInAndAQuorumReportsSupport) {
+TEST_P(VotedUpgradeTest, AVersionStartsOnceItIsVotedInAndAQuorumReportsSupport) {
+  const ProtocolVersion current = GetParam();
+  const ProtocolVersion next = current + 1;
   const auto report = [&](ValidatorIndex validator, ProtocolVersion version, uint64_t age_blocks = 0) {
     run_record(VersionReport{chain.state.get_height() - age_blocks, version}, make_consensus_key(validator));
   };
@@ -274,21 +277,22 @@ TEST_F(Version2StakingTest, AVersionStartsOnceItIsVotedInAndAQuorumReportsSuppor
     chain.run_to_next_epoch();
     return chain.state.get_committee()->get_version();
   };
-  for (const ValidatorIndex validator : {0, 1, 2, 3}) report(validator, 3);
-  EXPECT_EQ(get_next_version(), 2) << "reports are no vote";
+  for (const ValidatorIndex validator : {0, 1, 2, 3}) report(validator, next);
+  EXPECT_EQ(get_next_version(), current) << "reports are no vote";
 
-  report(3, 2);
-  report(3, 3, 10);
-  report(9, 3);
-  EXPECT_THAT(run_request(0, CastVote{UpgradeProtocol{4}}), HasSubstr("expected 3"));
-  pass_proposal(UpgradeProtocol{3});
-  EXPECT_EQ(get_next_version(), 2) << "three of five validators are no quorum";
+  report(3, current);
+  report(3, next, 10);
+  report(9, next);
+  EXPECT_THAT(run_request(0, CastVote{UpgradeProtocol{static_cast<ProtocolVersion>(next + 1)}}),
+              HasSubstr(fmt::format("expected {}", next)));
+  pass_proposal(UpgradeProtocol{next});
+  EXPECT_EQ(get_next_version(), current) << "three of five validators are no quorum";
 
   const Height first_height = chain.state.get_height();
-  report(4, 3);
-  EXPECT_EQ(get_next_version(), 3);
+  report(4, next);
+  EXPECT_EQ(get_next_version(), next);
   EXPECT_LE(chain.state.get_height(), first_height + min_epoch_blocks);
-  EXPECT_EQ(get_next_version(), 3);
+  EXPECT_EQ(get_next_version(), next);
 }
 
 class Version1StakingTest : public StakingTest {

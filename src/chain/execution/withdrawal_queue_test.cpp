@@ -7,7 +7,7 @@ namespace tuvalo::execution {
 namespace {
 
 TEST(WithdrawalQueue, OneAccountCannotFillIt) {
-  for (const ProtocolVersion version : {2, 3}) {
+  for (const ProtocolVersion version : {2, 3, 4}) {
     ExecutedChain chain(make_test_genesis(), version);
     const crypto::TraderKeys flooder = chain.add_trader(0);
     const crypto::TraderKeys other = chain.add_trader(1);
