@@ -83,7 +83,7 @@ test("slots of unfunded accounts", async () => {
     const { errors } = await runTuvaloToExit(["key", "register", "--key-file", path, ...genesisOptions]);
     return /deposit/.test(errors) && ["--key-file", path];
   });
-  const [account] = /[0-9a-f]{32,}/.exec(await runTuvalo("key", "show", ...keyOptions));
+  const [account] = /tuvalo1\w+/.exec(await runTuvalo("key", "show", ...keyOptions));
   await devnet.runCommand("deposit", 1000, "--account", account);
   await runTuvalo("key", "register", ...keyOptions, ...genesisOptions);
   await assertService([...keyOptions, ...genesisOptions]);

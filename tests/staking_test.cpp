@@ -22,7 +22,7 @@ constexpr Stake unit = protocol::default_min_bond;
 
 void fund_operator(const Cluster& cluster, const Path& key_directory, uint64_t deposit_id, Stake amount) {
   const std::string text = run_tuvalo_to_success({"stake", "id", "--keys", key_directory});
-  const protocol::AccountId id = require_value(parse_fixed_hex<16>(text.substr(0, 32)));
+  const protocol::AccountId id = require_value(crypto::parse_account_id(text.substr(0, text.find('\n'))));
   for (size_t index = 0; index < cluster.get_devnet().genesis.validators.size(); ++index) {
     attest_deposit(cluster, index,
                    {deposit_id, protocol::DepositTarget::operator_balance, id,

@@ -129,13 +129,15 @@ class TraderCommandsTest : public testing::Test {
         {"key", "restore", "--phrase-file", write_private_file(cluster, "phrase", phrase), "--output", key_path});
     const crypto::AccountId account =
         require_value(wallet::read_trader_keys(cluster.get_path("first.key"))).get_account_id();
-    EXPECT_THAT(run_tuvalo_to_success({"key", "show", "--key-file", key_path}), HasSubstr(to_hex(account)));
+    EXPECT_THAT(run_tuvalo_to_success({"key", "show", "--key-file", key_path}),
+                HasSubstr(crypto::format_account_id(account)));
     const auto feeder = require_value(devnet::Feeder::create(devnet));
     feeder->add_deposit(account, devnet.header.initial_balance);
     require_value(feeder->wait_until_applied(default_timeout));
     run_tuvalo_to_success(make_chain_command("register"));
-    std::string public_key = boost::trim_copy(run_tuvalo_to_success(
-        {"key", "create-trade-key", "--account", to_hex(account), "--output", cluster.get_path("trade.key")}));
+    std::string public_key = boost::trim_copy(
+        run_tuvalo_to_success({"key", "create-trade-key", "--account", crypto::format_account_id(account), "--output",
+                               cluster.get_path("trade.key")}));
     run_tuvalo_to_success(make_chain_command("authorize", {"--public-key", public_key}));
     return public_key;
   }

@@ -88,7 +88,7 @@ test("a new key is funded and registered with the environment variables alone", 
   await writeFile(composed, "caf\u00e9\n", { mode: 0o600 });
   await writeFile(decomposed, "cafe\u0301\n", { mode: 0o600 });
   const created = await runTuvaloToExit(["key", "create", "--output", keyFile, "--passphrase-file", composed]);
-  const [account] = created.errors.match(/[0-9a-f]{32}/);
+  const [account] = created.errors.match(/tuvalo1\w{32}/);
   await devnet.runCommand("deposit", "250.5", "--account", account);
   const environment = {
     TUVALO_KEY_FILE: keyFile,

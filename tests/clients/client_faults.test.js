@@ -8,7 +8,15 @@ import { after, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
 
-import { deriveKeys, formatUnits, generatePhrase, microUsd, parseKeyFile, readStatement } from "@tuvalo/sdk";
+import {
+  deriveKeys,
+  formatAccountId,
+  formatUnits,
+  generatePhrase,
+  microUsd,
+  parseKeyFile,
+  readStatement,
+} from "@tuvalo/sdk";
 
 import { submitUntilSaved } from "../../sdk/typescript/test/support.js";
 import { Devnet, tuvaloProgram } from "../harness/devnet.js";
@@ -44,7 +52,7 @@ function connectSdk(log, keys, promisePath) {
 async function openAccounts() {
   const [sdkLog, gatewayLog] = [new ActionLog(getHeight), new ActionLog(getHeight)];
   const sdkKeys = deriveKeys(generatePhrase());
-  await devnet.runCommand("deposit", 1_000_000, "--account", formatHex(sdkKeys.accountId));
+  await devnet.runCommand("deposit", 1_000_000, "--account", formatAccountId(sdkKeys.accountId));
   const { trader } = await connectSdk(sdkLog, sdkKeys, "light");
   await submitUntilSaved(() => trader.registerAccount(sdkKeys, maxExpiryBlocks));
   trader.close();

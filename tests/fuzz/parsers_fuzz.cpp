@@ -116,7 +116,7 @@ void run_feed_request(ByteView input) {
 
 std::vector<Bytes> make_feed_request_seeds() {
   return to_seeds({R"({"prices":[{"market":0,"price_ticks":100}],"hold":true})",
-                   R"({"deposits":[{"id":1,"target":"account","account":")" + to_hex(Bytes(16, 1)) +
+                   R"({"deposits":[{"id":1,"target":"account","account":")" + crypto::format_account_id({1}) +
                        R"(","amount":5},{"id":2,"target":"insurance_fund","amount":7}]})"});
 }
 

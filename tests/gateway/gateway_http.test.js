@@ -121,7 +121,8 @@ async function tradeUntilRevoked(context) {
   const [tradeKeyFile, configFile] = [join(directory, "trade.key"), join(directory, "gateway.toml")];
   const { chain_id: chainId } = await devnet.devnet.readNodes();
   const seed = devnet.validators[0].client_address;
-  const showKey = async (file) => (await runTuvalo("key", "show", "--key-file", file)).match(/[0-9a-f]{32,}/g);
+  const showKey = async (file) =>
+    (await runTuvalo("key", "show", "--key-file", file)).match(/tuvalo1\w+|[0-9a-f]{64}/g);
   const [account] = await showKey(gateway.key_file);
   await runTuvalo("key", "create-trade-key", "--account", account, "--output", tradeKeyFile);
   const publicKey = (await showKey(tradeKeyFile)).find((text) => text.length === 64);

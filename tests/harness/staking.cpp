@@ -74,7 +74,7 @@ void post_to_operator(const Cluster& cluster, size_t validator_index, const std:
 void attest_deposit(const Cluster& cluster, size_t validator_index, const protocol::Deposit& deposit) {
   const json::object entry{{"id", deposit.id},
                            {"target", get_name(deposit.target)},
-                           {"account", to_hex(deposit.account)},
+                           {"account", crypto::format_account_id(deposit.account)},
                            {"amount", deposit.amount.value}};
   post_to_operator(cluster, validator_index, "/v1/deposits", {{"deposits", json::array{entry}}});
 }

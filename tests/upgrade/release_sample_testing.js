@@ -5,6 +5,8 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 
+import { formatAccountId } from "@tuvalo/sdk";
+
 import { Gateway } from "../harness/gateway.js";
 import { Devnet, runProgram, runTuvalo, waitUntil } from "../harness/devnet.js";
 import * as observations from "../harness/observations.js";
@@ -164,4 +166,7 @@ export async function checkGatewayTrading(gateway) {
   for (const validator of validators) assert.equal(await readMetric(validator, "result_mismatches_total"), 0);
 }
 
-export const formatStoredDeposit = () => expected.deposit;
+/** The sample holds its deposit's account id in hexadecimal. */
+export function formatStoredDeposit() {
+  return { ...expected.deposit, account: formatAccountId(Buffer.from(expected.deposit.account, "hex")) };
+}

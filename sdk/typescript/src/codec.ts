@@ -1,5 +1,6 @@
 // The canonical encoding of docs/protocol.md, as combinators from which TypeScript infers each message's type.
 // Encoding refuses a value outside its field's range, and decoding refuses every non-canonical input.
+import { describeUnknownField } from "./argument-checks.js";
 import { computeTaggedHash } from "./crypto/hash.js";
 
 export class CodecError extends Error {
@@ -29,6 +30,10 @@ class Reader {
 class Writer {
   size = 0;
   bytes = new Uint8Array(1024);
+  /** Whether a field that a struct lacks is an error. */
+  isExact = false;
+  /** The value of the union that is being written, which has `kind` beside its alternative's fields. */
+  unionValue: object | undefined;
 
   writeBytes(bytes: Uint8Array): void {
     if (this.size + bytes.length > this.bytes.length) {
@@ -50,13 +55,23 @@ export type Infer<C> = C extends Codec<infer T> ? T : never;
 // Its buffer is reused. A getter of the value may call `encode`, and then gets a new writer.
 let idleWriter: Writer | undefined;
 
-export function encode<T>(codec: Codec<T>, value: NoInfer<T>): Uint8Array {
+function writeValue<T>(codec: Codec<T>, value: T, isExact: boolean): Uint8Array {
   const writer = idleWriter ?? new Writer();
   idleWriter = undefined;
   writer.size = 0;
+  writer.isExact = isExact;
   codec.write(writer, value);
   idleWriter = writer;
   return writer.bytes.slice(0, writer.size);
+}
+
+export function encode<T>(codec: Codec<T>, value: NoInfer<T>): Uint8Array {
+  return writeValue(codec, value, false);
+}
+
+/** Also refuses a field that `codec` lacks, at any depth. Use it for a value that a user wrote. */
+export function encodeExactly<T>(codec: Codec<T>, value: NoInfer<T>): Uint8Array {
+  return writeValue(codec, value, true);
 }
 
 /** The result's byte arrays are views of `bytes`. With `isPadded`, zeros may follow the value. */
@@ -186,6 +201,8 @@ type Struct<F extends Fields> = { readonly [Name in keyof F]: Infer<F[Name]> };
 
 export function struct<F extends Fields>(fields: F): Codec<Struct<F>> {
   const entries = Object.entries(fields);
+  const names = new Set(Object.keys(fields));
+  const alternativeNames = new Set(["kind", ...names]);
   return {
     read(reader) {
       const value: Record<string, unknown> = {};
@@ -193,6 +210,9 @@ export function struct<F extends Fields>(fields: F): Codec<Struct<F>> {
       return value as Struct<F>;
     },
     write(writer, value) {
+      const cause =
+        writer.isExact && describeUnknownField(value, value === writer.unionValue ? alternativeNames : names);
+      if (cause) throw new CodecError(cause);
       for (const [name, codec] of entries) {
         try {
           codec.write(writer, value[name]);
@@ -217,6 +237,7 @@ export function union<A extends Record<string, Codec<object>>>(alternatives: A):
     },
     write(writer, value) {
       kindCodec.write(writer, value.kind as string);
+      writer.unionValue = value;
       getCodec(value.kind).write(writer, value);
     },
   };

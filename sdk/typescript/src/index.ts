@@ -1,13 +1,13 @@
 // The public interface. docs/typescript-sdk.md is its manual.
 export { ChainVerifier } from "./chain-verifier.js";
-export { CodecError, decode, encode } from "./codec.js";
-export { deriveKeys, formatViewerKey, generatePhrase, parseKeyFile, parseViewerKey } from "./crypto/keys.js";
+export { CodecError } from "./codec.js";
 export type { Signer, TraderKeys, ViewerKey } from "./crypto/keys.js";
 export { signatureBackend, SigningKey } from "./crypto/schnorr.js";
-export { formatUnits, microUsd, parseUnits } from "./decimal.js";
+export { microUsd } from "./decimal.js";
 export { TimeoutError, UnknownEpochError, UnsupportedVersionError, VerificationError } from "./errors.js";
 export type { PromisePath } from "./order-sender.js";
 export type { AnsweredProgress, FinalProgress, OrderHandle, OrderProgress, Outcome } from "./order.js";
+export * from "./public-functions.js";
 export type { Genesis } from "./schema/chain.js";
 export { Preconfirmation } from "./schema/messages.js";
 export type {
@@ -19,7 +19,6 @@ export type {
   RefusalReason,
   TradingEvent,
 } from "./schema/trading.js";
-export { readStatement } from "./statement.js";
 export type { Statement, StatementEntry, StatementOptions } from "./statement.js";
 export { Trader } from "./trader.js";
 export type {
@@ -31,5 +30,4 @@ export type {
   TraderOptions,
   TraderStatus,
 } from "./trader.js";
-export { openTlsTransport } from "./transport.js";
 export type { OpenTransport, Transport, TransportOptions } from "./transport.js";

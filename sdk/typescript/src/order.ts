@@ -1,4 +1,5 @@
 // What became of one submitted action.
+import { checked, milliseconds, optional } from "./argument-checks.js";
 import { TimeoutError } from "./errors.js";
 import type { AdmissionRefusal, Preconfirmation } from "./schema/messages.js";
 import type { RefusalReason, TradingEvent } from "./schema/trading.js";
@@ -61,10 +62,12 @@ export class Order implements OrderHandle {
     return this.final !== undefined;
   }
 
+  @checked({ timeoutMs: optional(milliseconds) })
   waitForPreconfirmation(timeoutMs = defaultTimeoutMs): Promise<AnsweredProgress | FinalProgress> {
     return this.waitForValue(() => this.answer ?? this.final, timeoutMs);
   }
 
+  @checked({ timeoutMs: optional(milliseconds) })
   waitUntilFinal(timeoutMs = defaultTimeoutMs): Promise<FinalProgress> {
     return this.waitForValue(() => this.final, timeoutMs);
   }

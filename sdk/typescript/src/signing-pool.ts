@@ -9,7 +9,7 @@ import { signatureBackend } from "./crypto/schnorr.js";
 import type { SigningKey } from "./crypto/schnorr.js";
 
 // The event loop cannot seal and verify what more threads would sign, so their orders would only age towards expiry.
-const maxThreadCount = 4;
+export const maxSigningThreadCount = 4;
 // A slice is sent as one message and costs one pre-confirmation to verify, so larger ones raise the rate. They also
 // delay their first order and every reply, so only a long queue gets them.
 const minSliceSize = 32;
@@ -27,9 +27,6 @@ export class SigningPool {
     private readonly key: SigningKey,
     private readonly threadCount: number,
   ) {
-    if (!Number.isInteger(threadCount) || threadCount < 0 || threadCount > maxThreadCount) {
-      throw new RangeError(`signingThreadCount must be an integer from 0 to ${maxThreadCount}, not ${threadCount}`);
-    }
     const portableSliceSize = threadCount === 0 ? minSliceSize : 128;
     this.maxSliceSize = signatureBackend === "native" ? 256 : portableSliceSize;
     this.maxSliceCount = Math.max(threadCount, 1);

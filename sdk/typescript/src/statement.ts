@@ -54,7 +54,7 @@ export interface Statement {
 // An epoch's scan ends after this many absent notes in a row, so a shorter run of omitted notes is always noticed.
 const minWindowSize = 4;
 const maxBitCount = 40;
-const maxBucketSize = 1024;
+export const maxBucketSize = 1024;
 const maxLookupBucketCount = 1024;
 const maxLookupOutputCount = 16_384;
 const minSignificantOutputCount = 64;
@@ -309,10 +309,6 @@ async function scanEpochs(observer: ObserverClient, options: StatementOptions): 
 
 /** Rejects with an error that names the observer. Its `cause` is a VerificationError if the observer's data is false. */
 export async function readStatement(options: StatementOptions): Promise<Statement> {
-  const { bucketSize = 1 } = options;
-  if (!(bucketSize >= 1 && bucketSize <= maxBucketSize)) {
-    throw new RangeError(`bucketSize must be from 1 to ${maxBucketSize}, not ${bucketSize}`);
-  }
   const observer = new ObserverClient(options.observerUrl, new ChainVerifier(options.chainId));
   try {
     return await scanEpochs(observer, options);

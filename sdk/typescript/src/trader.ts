@@ -3,14 +3,31 @@ import { EventEmitter } from "node:events";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { AccountClient } from "./account-client.js";
+import {
+  anyFunction,
+  anyObject,
+  anyString,
+  arrayOf,
+  checked,
+  createArgumentCheck,
+  integerIn,
+  anyBoolean,
+  milliseconds,
+  objectOf,
+  oneOf,
+  optional,
+  satisfying,
+} from "./argument-checks.js";
+import type { Check } from "./argument-checks.js";
 import { CertificateRelay } from "./certificate-relay.js";
 import { defaultExpiryBlocks, maxExpiryBlocks } from "./chain-head.js";
 import { ChainVerifier } from "./chain-verifier.js";
-import { encode } from "./codec.js";
+import { encodeExactly } from "./codec.js";
 import type { Signer, TraderKeys } from "./crypto/keys.js";
 import { SigningKey } from "./crypto/schnorr.js";
 import { StealthChannel } from "./crypto/stealth.js";
 import { TimeoutError, toError } from "./errors.js";
+import * as keyChecks from "./key-checks.js";
 import { LoginSigner } from "./login-signer.js";
 import { promisePaths } from "./order-sender.js";
 import type { PromisePath } from "./order-sender.js";
@@ -18,9 +35,9 @@ import { Order } from "./order.js";
 import type { OrderHandle } from "./order.js";
 import { RequestOffsets } from "./request-offsets.js";
 import type { Genesis } from "./schema/chain.js";
-import { AccountSnapshot, ActionBody, MarketsSnapshot } from "./schema/trading.js";
-import type { AccountOperation, AccountUpdate, PlaceOrder, TradingAction } from "./schema/trading.js";
-import { SigningPool } from "./signing-pool.js";
+import { AccountSnapshot, ActionBody, MarketsSnapshot, PlaceOrder } from "./schema/trading.js";
+import type { AccountOperation, AccountUpdate, TradingAction } from "./schema/trading.js";
+import { maxSigningThreadCount, SigningPool } from "./signing-pool.js";
 import type { QueuedOrder } from "./signing-queue.js";
 import { SnapshotRead } from "./snapshot-read.js";
 import type { ReadContext, ReadQuery } from "./snapshot-read.js";
@@ -105,6 +122,39 @@ const orderDefaults = {
 } as const;
 const marketOrderDefaults = { timeInForce: "ioc", maxSlippageBps: 500 } as const;
 
+const checkTraderOptions = createArgumentCheck("new Trader", {
+  options: objectOf<TraderOptions>({
+    chainId: anyString,
+    seeds: arrayOf(anyString),
+    signer: keyChecks.signer,
+    preferredValidator: optional(integerIn(0, 2 ** 16 - 1)),
+    promisePath: optional(oneOf(promisePaths)),
+    resumeAfter: optional(satisfying("a bigint from 0", (value) => typeof value === "bigint" && value >= 0n)),
+    signingThreadCount: optional(integerIn(0, maxSigningThreadCount)),
+    queueTimeoutMs: optional(milliseconds),
+    timeoutMs: optional(milliseconds),
+    openTransport: optional(anyFunction),
+  }),
+});
+// The last three are those of every EventEmitter.
+const checkEventName = oneOf(["update", "status", "validatorFailure", "error", "newListener", "removeListener"]);
+const checkExpiryBlocks = optional(integerIn(1, maxExpiryBlocks));
+const checkSubmitFields = objectOf<SubmitOptions>({
+  expiryBlocks: checkExpiryBlocks,
+  requiresPredecessor: optional(anyBoolean),
+});
+const checkSubmitOptions: Check = (value, path) =>
+  typeof value === "object" ? checkSubmitFields(value, path) : checkExpiryBlocks(value, `${path}.expiryBlocks`);
+
+/** The codec checks the other fields of an operation as it encodes them. */
+function operationOf(kind: Operation["kind"]): Check {
+  const checkKind = optional(oneOf([kind]));
+  return (value, path) => {
+    anyObject(value, path);
+    checkKind((value as Partial<Operation>).kind, `${path}.kind`);
+  };
+}
+
 function getMaxHeight(...heights: bigint[]): bigint {
   return heights.reduce((max, height) => (height > max ? height : max));
 }
@@ -129,12 +179,11 @@ export class Trader extends EventEmitter<TraderEvents> {
   /** Creates a trader that is not connected, so that listeners can be added first. */
   constructor(private readonly options: TraderOptions) {
     super();
+    checkTraderOptions([options]);
+    (this as EventEmitter).on("newListener", (name) => typeof name === "symbol" || checkEventName(name, "the event"));
     if (options.seeds.length === 0) throw new Error("seeds must hold at least one validator's address");
     options.seeds.forEach(parseAddress);
     const { signer, openTransport = openTlsTransport, promisePath = "automatic" } = options;
-    if (!promisePaths.includes(promisePath)) {
-      throw new RangeError(`promisePath must be one of ${promisePaths.join(", ")}, not ${promisePath}`);
-    }
     const verifier = new ChainVerifier(options.chainId);
     this.context = {
       verifier,
@@ -174,6 +223,7 @@ export class Trader extends EventEmitter<TraderEvents> {
   }
 
   /** Call it once. Resolves when the account is logged in. If it rejects, the trader is closed. */
+  @checked({})
   async connect(): Promise<this> {
     try {
       await this.pool.startThreads();
@@ -208,6 +258,7 @@ export class Trader extends EventEmitter<TraderEvents> {
     return this.context.verifier.genesis;
   }
 
+  @checked({})
   getStatus(): TraderStatus {
     const { head, link, validator, isStalled, isOutdated } = this.client.session;
     let state: TraderStatus["state"] = link === undefined ? "connecting" : "live";
@@ -226,6 +277,7 @@ export class Trader extends EventEmitter<TraderEvents> {
   }
 
   /** Returns at once. Actions execute in the order submitted or not at all, except that a `cancelOrder` never waits. */
+  @checked({ operation: anyObject, options: checkSubmitOptions })
   submitOperation(operation: Operation, options: SubmitOptions | number = {}): OrderHandle {
     const isTrading =
       operation.kind !== "authorizeKey" && operation.kind !== "revokeKey" && operation.kind !== "withdraw";
@@ -237,22 +289,32 @@ export class Trader extends EventEmitter<TraderEvents> {
   }
 
   /** The defaults are a `gtc` limit order, or for `type: "market"` an `ioc` within 5% of the mark. */
+  @checked({ order: operationOf("placeOrder"), options: checkSubmitOptions })
   placeOrder(order: OrderRequest, options?: SubmitOptions | number): OrderHandle {
     const defaults = order.type === "market" ? { ...orderDefaults, ...marketOrderDefaults } : orderDefaults;
     // A spread that overrides fields takes V8's slow path, at about 5 µs.
     return this.submitOperation(Object.assign({}, defaults, order, { kind: "placeOrder" } as const), options);
   }
 
+  /** Takes the two fields that name an order, or a whole order as it was placed or read. */
+  @checked({ order: operationOf("cancelOrder"), options: checkSubmitOptions })
   cancelOrder(order: Pick<PlaceOrder, "clientOrderId" | "market">, options?: SubmitOptions | number): OrderHandle {
-    return this.submitOperation({ ...order, kind: "cancelOrder" }, options);
+    if (!("side" in order && "size" in order)) return this.submitOperation({ ...order, kind: "cancelOrder" }, options);
+    encodeExactly(PlaceOrder, Object.assign({}, orderDefaults, order as OrderRequest));
+    return this.submitOperation(
+      { kind: "cancelOrder", clientOrderId: order.clientOrderId, market: order.market },
+      options,
+    );
   }
 
   /** Changes a resting order's price or total size. A fill that comes first never makes the order exceed that size. */
+  @checked({ amendment: operationOf("amendOrder"), options: checkSubmitOptions })
   amendOrder({ price, totalSize, ...order }: Amendment, options?: SubmitOptions | number): OrderHandle {
     return this.submitOperation({ ...order, price, totalSize, kind: "amendOrder" }, options);
   }
 
   /** Creates the account of `keys`, which must be this trader's signer. */
+  @checked({ keys: keyChecks.traderKeys, expiryBlocks: checkExpiryBlocks })
   registerAccount({ key, viewerKey }: TraderKeys, expiryBlocks = defaultExpiryBlocks): OrderHandle {
     const { verifier, signer } = this.context;
     if (key !== signer.key) throw new Error("registerAccount needs the keys that were passed as signer");
@@ -268,16 +330,19 @@ export class Trader extends EventEmitter<TraderEvents> {
   }
 
   /** More than a third of stake has given this answer. */
+  @checked({})
   readAccount(): Promise<AccountSnapshot> {
     return this.requestAccount("accountRequest");
   }
 
   /** Like `readAccount`, without open orders and used ids, and so quick for an account of any size. */
+  @checked({})
   readAccountSummary(): Promise<AccountSnapshot> {
     return this.requestAccount("accountSummaryRequest");
   }
 
   /** More than a third of stake has given this answer. A market's id is its index. */
+  @checked({})
   readMarkets(): Promise<MarketsSnapshot> {
     return this.readSnapshot({
       subject: "markets",
@@ -294,12 +359,6 @@ export class Trader extends EventEmitter<TraderEvents> {
   private enqueueAction(body: ActionBody, options: SubmitOptions): OrderHandle {
     const { expiryBlocks = defaultExpiryBlocks, requiresPredecessor = false } = options;
     if (this.closeReason !== undefined) throw new Error(this.closeReason);
-    if (!Number.isInteger(expiryBlocks) || expiryBlocks < 1 || expiryBlocks > maxExpiryBlocks) {
-      throw new RangeError(`expiryBlocks must be an integer from 1 to ${maxExpiryBlocks}, not ${expiryBlocks}`);
-    }
-    if (typeof requiresPredecessor !== "boolean") {
-      throw new TypeError(`requiresPredecessor must be a boolean, not a value of type ${typeof requiresPredecessor}`);
-    }
     if (this.client.queue.length + this.client.tracker.unresolvedCount >= maxPendingOrderCount) {
       throw new RangeError(`${maxPendingOrderCount} orders are unresolved, which is the limit`);
     }
@@ -307,7 +366,7 @@ export class Trader extends EventEmitter<TraderEvents> {
     const deadlineMs = performance.now() + (this.options.queueTimeoutMs ?? defaultTimeoutMs);
     this.client.queue.addOrder({
       order,
-      body: encode(ActionBody, body),
+      body: encodeExactly(ActionBody, body),
       kind: getActionKind(body),
       requiresPredecessor,
       expiryBlocks,

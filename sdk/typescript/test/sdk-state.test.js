@@ -6,7 +6,16 @@ import { join } from "node:path";
 import { after, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { decode, deriveKeys, encode, generatePhrase, openTlsTransport, parseKeyFile, Trader } from "@tuvalo/sdk";
+import {
+  decode,
+  deriveKeys,
+  encode,
+  formatAccountId,
+  generatePhrase,
+  openTlsTransport,
+  parseKeyFile,
+  Trader,
+} from "@tuvalo/sdk";
 
 import { Devnet, runTuvalo, waitUntil } from "../../../tests/harness/devnet.js";
 import { ValidatorMessage } from "../dist/schema/messages.js";
@@ -187,14 +196,7 @@ test("C10: an ended login and the refusals of stalled validators do not close th
 
 test("a key that was never authorized fails to connect with that reason", async (context) => {
   const path = join(devnet.scratchDirectory, "unauthorized.key");
-  await runTuvalo(
-    "key",
-    "create-trade-key",
-    "--account",
-    Buffer.from(keys.accountId).toString("hex"),
-    "--output",
-    path,
-  );
+  await runTuvalo("key", "create-trade-key", "--account", formatAccountId(keys.accountId), "--output", path);
   await assert.rejects(connectTrader(context, devnet, parseKeyFile(await readFile(path, "utf8"))), /not authorized/);
 });
 

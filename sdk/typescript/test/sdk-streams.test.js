@@ -101,7 +101,9 @@ test("an older amendment does not overwrite the newer one that overtook it", asy
   const { trader, network } = await connectDelayingTrader(context, 1);
   const order = await makeOrder(trader, "buy");
   await submitUntilEffective(() => trader.placeOrder(order, expiryBlocks));
-  const lowerPrice = (ticks) => () => trader.amendOrder({ ...order, price: order.price - ticks }, expiryBlocks);
+  const { clientOrderId, market } = order;
+  const lowerPrice = (ticks) => () =>
+    trader.amendOrder({ clientOrderId, market, price: order.price - ticks }, expiryBlocks);
   await submitReversed(network, lowerPrice(1n), lowerPrice(2n));
   assert.equal((await readOpenOrders(trader))[0].price, order.price - 2n);
 });

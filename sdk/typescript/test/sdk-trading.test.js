@@ -11,6 +11,7 @@ import {
   decode,
   deriveKeys,
   encode,
+  formatAccountId,
   formatUnits,
   formatViewerKey,
   generatePhrase,
@@ -55,7 +56,9 @@ async function placeCppOrder(traderIndex, { side, size, price }, { name, lot, ti
 async function attestDeposit(accountId, amount) {
   for (const { index, operator_url: url } of nodes.validators) {
     const token = await readFile(join(devnet.directory, `validator-${index}/keys/operator.token`), "utf8");
-    const body = JSON.stringify({ deposits: [{ id: 1e9, target: "account", account: bytesToHex(accountId), amount }] });
+    const body = JSON.stringify({
+      deposits: [{ id: 1e9, target: "account", account: formatAccountId(accountId), amount }],
+    });
     const response = await fetch(`${url}/v1/deposits`, {
       method: "POST",
       body,
@@ -159,7 +162,7 @@ test("a new phrase registers, is funded, lends a trade-only key, revokes it and 
   await waitUntil("the deposit is credited", () => owner.updates.at(-1).balance === 500_000_000n);
 
   const keyFile = join(devnet.scratchDirectory, "bot.key");
-  await runTuvalo("key", "create-trade-key", "--account", bytesToHex(keys.accountId), "--output", keyFile);
+  await runTuvalo("key", "create-trade-key", "--account", formatAccountId(keys.accountId), "--output", keyFile);
   const signer = parseKeyFile(await readFile(keyFile, "utf8"));
   await assert.rejects(connectTrader(context, devnet, signer), /not authorized/);
   const submitOperation = (trader, operation) =>

@@ -8,8 +8,10 @@ import { bytesToHex, concatBytes, hexToBytes, numberToBytesBE } from "@noble/cur
 import { sha256 } from "@noble/hashes/sha2.js";
 import {
   deriveKeys,
+  formatAccountId,
   formatViewerKey,
   generatePhrase,
+  parseAccountId,
   parseKeyFile,
   parseViewerKey,
   signatureBackend,
@@ -24,13 +26,28 @@ import { portableBackend } from "../dist/crypto/portable-schnorr.js";
 import { Prover } from "../dist/crypto/proof.js";
 import { StealthChannel } from "../dist/crypto/stealth.js";
 
-const textFields = new Set(["phrase", "viewer_key_text", "profile"]);
+const textFields = new Set(["phrase", "viewer_key_text", "profile", "text", "error"]);
 const vectors = JSON.parse(
   readFileSync(new URL("../../../docs/vectors.json", import.meta.url), "utf8"),
   (name, value) => (typeof value === "string" && !textFields.has(name) ? hexToBytes(value) : value),
 );
 const keys = deriveKeys(vectors.keys.phrase);
 const { chain_id: chainId, epoch } = vectors.epoch;
+
+test("X52: an account id has the published text, and no text with a wrong character parses", () => {
+  for (const { id, text } of vectors.account_id_text.valid) {
+    assert.equal(formatAccountId(id), text);
+    for (const form of [text, text.toUpperCase()]) assert.deepEqual(parseAccountId(form), id);
+    for (let index = 0; index < text.length; ++index) {
+      for (let code = 0; code < 256; ++code) {
+        const changed = text.slice(0, index) + String.fromCharCode(code) + text.slice(index + 1);
+        if (changed !== text) assert.throws(() => parseAccountId(changed), /account id/);
+      }
+    }
+  }
+  for (const { text, error } of vectors.account_id_text.invalid)
+    assert.throws(() => parseAccountId(text), RegExp(error));
+});
 
 test("a phrase gives the published keys", () => {
   assert.deepEqual(keys.key.exportSecret(), vectors.keys.account_secret);

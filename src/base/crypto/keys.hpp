@@ -2,12 +2,11 @@
 // reads them. The three are derived independently, so the viewer key can sign for neither of the others.
 #pragma once
 
+#include "crypto/account_id.hpp"
 #include "crypto/mnemonic.hpp"
 #include "crypto/signature.hpp"
 
 namespace tuvalo::crypto {
-
-using AccountId = FixedBytes<16>;
 
 AccountId derive_account_id(const PublicKey& account_key);
 

@@ -34,11 +34,13 @@ json::array format_hashes(std::span<const Hash> hashes) {
 }
 
 struct Vectors : testing::Test {
-  static void expect_section(std::string_view name, const json::value& expected) {
+  static json::value read_section(std::string_view name) {
     std::ifstream file("docs/vectors.json");
-    ASSERT_TRUE(file) << "docs/vectors.json is not under the working directory";
-    const json::value published = json::parse(std::string(std::istreambuf_iterator<char>(file), {}));
-    EXPECT_TRUE(published.at(name) == expected) << "\n\"" << name << "\": " << json::serialize(expected);
+    EXPECT_TRUE(file) << "docs/vectors.json is not under the working directory";
+    return json::parse(std::string(std::istreambuf_iterator<char>(file), {})).at(name);
+  }
+  static void expect_section(std::string_view name, const json::value& expected) {
+    EXPECT_TRUE(read_section(name) == expected) << "\n\"" << name << "\": " << json::serialize(expected);
   }
 
   const Hash chain_id = make_pattern<32>(0x10);
@@ -60,6 +62,34 @@ TEST_F(Vectors, Keys) {
                           {"viewer_secret", format_encoded(keys.viewer_key.secret)},
                           {"viewer_key", to_hex(keys.stealth_public_keys.viewer_key)},
                           {"viewer_key_text", format_viewer_key(keys.viewer_key)}});
+}
+
+TEST_F(Vectors, AccountIdText) {
+  const json::value section = read_section("account_id_text");
+  for (const json::value& entry : section.at("valid").as_array()) {
+    const AccountId id = parse_fixed_hex<sizeof(AccountId)>(entry.at("id").as_string()).value();
+    std::string text(entry.at("text").as_string());
+    EXPECT_EQ(format_account_id(id), text);
+    EXPECT_EQ(parse_account_id(text), id);
+    std::ranges::transform(text, text.begin(), toupper);
+    EXPECT_EQ(parse_account_id(text), id);
+  }
+  for (const json::value& entry : section.at("invalid").as_array()) {
+    const Result<AccountId> id = parse_account_id(entry.at("text").as_string());
+    ASSERT_FALSE(id.has_value()) << entry;
+    EXPECT_NE(id.error().message.find(entry.at("error").as_string()), std::string::npos) << id.error().message;
+  }
+}
+
+TEST_F(Vectors, NoAccountIdWithOneWrongCharacterParses) {
+  const std::string text = format_account_id(keys.get_account_id());
+  for (size_t index = 0; index < text.size(); ++index) {
+    for (int code = 0; code < 256; ++code) {
+      std::string changed = text;
+      changed[index] = static_cast<char>(code);
+      EXPECT_EQ(parse_account_id(changed).has_value(), changed == text) << changed;
+    }
+  }
 }
 
 TEST_F(Vectors, Epoch) {

@@ -1,6 +1,8 @@
 #include "net/http.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
+
 #include <boost/algorithm/string/predicate.hpp>
 
 #include <cctype>
@@ -52,6 +54,18 @@ std::optional<std::string_view> find_header(const HttpFields& headers, std::stri
     if (boost::iequals(header_name, name)) return value;
   }
   return std::nullopt;
+}
+
+Result<> check_parameter_names(const HttpFields& parameters, const std::vector<std::string>& known_names) {
+  for (const auto& [name, value] : parameters) {
+    if (std::ranges::count(known_names, name) == 0) {
+      return make_error("unknown parameter \"{:.64}\"; this endpoint takes {}", encode_url_component(name),
+                        known_names.empty() ? "none" : fmt::format("{}", fmt::join(known_names, ", ")));
+    }
+    if (std::ranges::count(parameters, name, &HttpFields::value_type::first) > 1)
+      return make_error("the parameter {} is repeated", name);
+  }
+  return {};
 }
 
 std::optional<std::string_view> find_parameter(const HttpFields& parameters, std::string_view name) {

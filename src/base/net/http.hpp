@@ -23,6 +23,8 @@ std::string encode_url_component(std::string_view text);
 std::optional<std::string_view> find_header(const HttpFields& headers, std::string_view name);
 // Returns the first value of the parameter `name`.
 std::optional<std::string_view> find_parameter(const HttpFields& parameters, std::string_view name);
+// Fails if `parameters` repeats a name, or has one outside `known_names`.
+[[nodiscard]] Result<> check_parameter_names(const HttpFields& parameters, const std::vector<std::string>& known_names);
 
 struct HttpRequest {
   std::string method;     // "GET", "POST", ...

@@ -131,19 +131,22 @@ Result<uint64_t, HttpError> get_integer_parameter(const net::HttpRequest& reques
 
 PublicApi::PublicApi(PublicApiSources sources)
     : sources_(std::move(sources)), chain_id_(sources_.genesis.compute_chain_id()) {
-  add_route("GET", "/v1/chain", [this](const auto&) -> HttpResult {
+  add_route("GET", "/v1/chain", {}, [this](const auto&) -> HttpResult {
     return make_json_response(TUVALO_TRY(describe_chain(sources_, chain_id_)));
   });
-  add_route("GET", "/v1/raw/genesis", [this](const auto&) { return make_binary_response(sources_.genesis); });
-  add_route("GET", "/v1/raw/epochs", std::bind_front(serve_epoch_proofs, std::cref(sources_)));
-  add_route("GET", "/v1/raw/results", std::bind_front(serve_results, std::cref(sources_)));
-  add_route("GET", "/v1/raw/witnesses", std::bind_front(serve_witnesses, std::cref(sources_)));
-  add_route("GET", "/v1/raw/blocks", std::bind_front(serve_full_blocks, std::cref(sources_)));
-  add_route("GET", "/v1/raw/buckets", std::bind_front(serve_complete_buckets, std::cref(sources_)));
+  add_route("GET", "/v1/raw/genesis", {}, [this](const auto&) { return make_binary_response(sources_.genesis); });
+  add_route("GET", "/v1/raw/epochs", {"from", "count"}, std::bind_front(serve_epoch_proofs, std::cref(sources_)));
+  add_route("GET", "/v1/raw/results", {"from", "count", "outputs"},
+            std::bind_front(serve_results, std::cref(sources_)));
+  add_route("GET", "/v1/raw/witnesses", {"batches"}, std::bind_front(serve_witnesses, std::cref(sources_)));
+  add_route("GET", "/v1/raw/blocks", {"from", "count"}, std::bind_front(serve_full_blocks, std::cref(sources_)));
+  add_route("GET", "/v1/raw/buckets", {"from", "count", "bit_count", "prefix"},
+            std::bind_front(serve_complete_buckets, std::cref(sources_)));
 }
 
-void PublicApi::add_route(std::string method, std::string path, Handler handler) {
-  routes_[std::move(path)] = {std::move(method), std::move(handler)};
+void PublicApi::add_route(std::string method, std::string path, std::vector<std::string> parameter_names,
+                          Handler handler) {
+  routes_[std::move(path)] = {std::move(method), std::move(parameter_names), std::move(handler)};
 }
 
 void PublicApi::handle_request(net::HttpRequest request, std::shared_ptr<net::HttpResponder> responder) {
@@ -167,10 +170,19 @@ HttpResult PublicApi::route_request(const net::HttpRequest& request) const {
   const bool is_block = request.path.starts_with(block_path_prefix);
   const auto route = routes_.find(request.path);
   if (!is_block && route == routes_.end()) return tl::unexpected(HttpError(404, "this node has no such endpoint"));
-  const std::string method = is_block ? "GET" : route->second.first;
+  const std::string method = is_block ? "GET" : route->second.method;
   if (request.method != method) return tl::unexpected(HttpError(405, "this endpoint takes " + method));
+  const Result<> checked =
+      net::check_parameter_names(request.query, is_block ? std::vector<std::string>() : route->second.parameter_names);
+  if (!checked) return tl::unexpected(HttpError(400, checked.error().message));
   if (is_block) return get_block_json(std::string_view(request.path).substr(block_path_prefix.size()));
-  return route->second.second(request);
+  return route->second.handler(request);
+}
+
+bool PublicApi::refuse_parameters(const net::HttpRequest& request, net::HttpResponder& responder) const {
+  const Result<> checked = net::check_parameter_names(request.query, {});
+  if (!checked) responder.reply(make_error_response(400, checked.error().message));
+  return !checked;
 }
 
 HttpResult PublicApi::get_block_json(std::string_view path_suffix) const {

@@ -51,13 +51,18 @@ class PublicApi {
 
   explicit PublicApi(PublicApiSources sources);
 
-  // Adds an endpoint that runs on the pool. Call it before the first request.
-  void add_route(std::string method, std::string path, Handler handler);
+  // Adds an endpoint that runs on the pool. Call it before the first request. A query parameter outside
+  // `parameter_names` gets status 400.
+  void add_route(std::string method, std::string path, std::vector<std::string> parameter_names, Handler handler);
 
   // Answers every request: an unknown path gets 404, and a full backlog 503.
   void handle_request(net::HttpRequest request, std::shared_ptr<net::HttpResponder> responder);
   // Answers on the calling thread.
   net::HttpResponse answer_request(const net::HttpRequest& request) const;
+
+  // For an endpoint outside add_route() that takes no parameter. If `request` has one, it replies with status 400 and
+  // returns true.
+  bool refuse_parameters(const net::HttpRequest& request, net::HttpResponder& responder) const;
 
   // These add the finalized height and its age.
   net::HttpResponse make_json_response(boost::json::object body, unsigned status = 200) const;
@@ -65,12 +70,18 @@ class PublicApi {
   net::HttpResponse add_tip_headers(net::HttpResponse response) const;
 
  private:
+  struct Route {
+    std::string method;
+    std::vector<std::string> parameter_names;
+    Handler handler;
+  };
+
   HttpResult route_request(const net::HttpRequest& request) const;
   HttpResult get_block_json(std::string_view path_suffix) const;
 
   PublicApiSources sources_;
   protocol::ChainId chain_id_;
-  std::map<std::string, std::pair<std::string, Handler>, std::less<>> routes_;  // path to method and handler
+  std::map<std::string, Route, std::less<>> routes_;  // by path
   std::atomic<size_t> pending_count_ = 0;
 };
 

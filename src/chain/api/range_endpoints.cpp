@@ -115,7 +115,9 @@ HttpResult serve_epoch_proofs(const PublicApiSources& sources, const net::HttpRe
 }
 
 HttpResult serve_results(const PublicApiSources& sources, const net::HttpRequest& request) {
-  const bool has_outputs = TUVALO_TRY(get_integer_parameter(request, "outputs", 1)) != 0;
+  const uint64_t outputs_flag = TUVALO_TRY(get_integer_parameter(request, "outputs", 1));
+  if (outputs_flag > 1) return tl::unexpected(HttpError(400, "the parameter outputs must be 0 or 1"));
+  const bool has_outputs = outputs_flag == 1;
   size_t output_count = 0;
   const auto encode_result = [&](uint64_t height, Bytes& body) -> StorageResult<> {
     if (output_count >= max_scanned_output_count)

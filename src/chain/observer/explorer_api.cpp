@@ -230,19 +230,20 @@ class MarketTracker {
 
 void add_explorer_routes(api::PublicApi& public_api, const PublicApiSources& sources, const Archive& archive,
                          UpstreamProbe& probe) {
-  const auto add_route = [&](const std::string& name, const auto& describe) {
-    public_api.add_route("GET", "/v1/explorer/" + name,
+  const auto add_route = [&](const std::string& name, std::vector<std::string> parameter_names, const auto& describe) {
+    public_api.add_route("GET", "/v1/explorer/" + name, std::move(parameter_names),
                          [&public_api, sources, describe](const net::HttpRequest& request) -> api::HttpResult {
                            return public_api.make_json_response(TUVALO_TRY(describe(sources, request)));
                          });
   };
-  add_route("blocks", list_recent_blocks);
-  add_route("sample", sample_block);
-  add_route("output", [&archive](const auto&, const auto& request) { return find_output(archive, request); });
-  add_route("validators", [&probe](const auto& data, const auto&) { return list_validator_states(data, probe); });
+  add_route("blocks", {"after"}, list_recent_blocks);
+  add_route("sample", {"height", "from", "count"}, sample_block);
+  add_route("output", {"address"},
+            [&archive](const auto&, const auto& request) { return find_output(archive, request); });
+  add_route("validators", {}, [&probe](const auto& data, const auto&) { return list_validator_states(data, probe); });
   const auto tracker = std::make_shared<MarketTracker>(sources.genesis, archive);
-  add_route("markets", [tracker](const auto& data, const auto&) { return tracker->list_markets(data); });
-  add_route("prices", [tracker](const auto& data, const auto&) { return tracker->list_prices(data); });
+  add_route("markets", {}, [tracker](const auto& data, const auto&) { return tracker->list_markets(data); });
+  add_route("prices", {}, [tracker](const auto& data, const auto&) { return tracker->list_prices(data); });
 }
 
 }  // namespace tuvalo::observer

@@ -39,26 +39,28 @@ std::vector<api::ApiClient> create_upstream_clients(const ObserverConfig& config
 }  // namespace
 
 void add_index_routes(api::PublicApi& public_api, const Archive& archive, WorkerPool& pool) {
-  public_api.add_route("GET", "/v1/raw/index", [&archive](const net::HttpRequest& request) -> HttpResult {
+  public_api.add_route("GET", "/v1/raw/index", {"from"}, [&archive](const net::HttpRequest& request) -> HttpResult {
     const uint64_t epoch = TUVALO_TRY(api::get_integer_parameter(request, "from", 0));
     return api::make_binary_response(
         TUVALO_TRY(archive.get_summary(protocol::Epoch(std::min<uint64_t>(epoch, UINT32_MAX)))));
   });
-  public_api.add_route("GET", "/v1/raw/history", [&archive](const net::HttpRequest& request) -> HttpResult {
+  public_api.add_route("GET", "/v1/raw/history", {"height"}, [&archive](const net::HttpRequest& request) -> HttpResult {
     const Height height(TUVALO_TRY(api::get_integer_parameter(request, "height")));
     return api::make_binary_response(TUVALO_TRY(archive.get_history(height)));
   });
-  public_api.add_route("GET", "/v1/raw/market-changes", [&archive](const net::HttpRequest& request) -> HttpResult {
-    const Height after(TUVALO_TRY(api::get_integer_parameter(request, "after", 0)));
-    const Height tip_height(TUVALO_TRY(api::get_integer_parameter(request, "tip")));
-    return api::make_binary_response(TUVALO_TRY(archive.prove_market_results(after, tip_height)));
-  });
-  public_api.add_route("GET", "/v1/raw/public-result", [&archive](const net::HttpRequest& request) -> HttpResult {
-    const Height height(TUVALO_TRY(api::get_integer_parameter(request, "height")));
-    const Height tip_height(TUVALO_TRY(api::get_integer_parameter(request, "tip")));
-    return api::make_binary_response(TUVALO_TRY(archive.prove_public_result(height, tip_height)));
-  });
-  public_api.add_route("POST", "/v1/raw/lookup", [&archive, &pool](const net::HttpRequest& request) -> HttpResult {
+  public_api.add_route("GET", "/v1/raw/market-changes", {"after", "tip"},
+                       [&archive](const net::HttpRequest& request) -> HttpResult {
+                         const Height after(TUVALO_TRY(api::get_integer_parameter(request, "after", 0)));
+                         const Height tip_height(TUVALO_TRY(api::get_integer_parameter(request, "tip")));
+                         return api::make_binary_response(TUVALO_TRY(archive.prove_market_results(after, tip_height)));
+                       });
+  public_api.add_route("GET", "/v1/raw/public-result", {"height", "tip"},
+                       [&archive](const net::HttpRequest& request) -> HttpResult {
+                         const Height height(TUVALO_TRY(api::get_integer_parameter(request, "height")));
+                         const Height tip_height(TUVALO_TRY(api::get_integer_parameter(request, "tip")));
+                         return api::make_binary_response(TUVALO_TRY(archive.prove_public_result(height, tip_height)));
+                       });
+  public_api.add_route("POST", "/v1/raw/lookup", {}, [&archive, &pool](const net::HttpRequest& request) -> HttpResult {
     const Result<api::LookupRequest> lookup = decode<api::LookupRequest>(to_bytes(request.body));
     if (!lookup) return tl::unexpected(api::HttpError(400, lookup.error().message));
     return api::make_binary_response(TUVALO_TRY(archive.look_up_buckets(*lookup, pool)));
@@ -145,6 +147,7 @@ void Observer::handle_request(net::HttpRequest request, std::shared_ptr<net::Htt
   if (request.method != "GET")
     return responder->reply(public_api_->make_error_response(405, "this endpoint takes GET"));
   if (file) return responder->reply(public_api_->add_tip_headers(std::move(*file)));
+  if (public_api_->refuse_parameters(request, *responder)) return;
   responder->reply(is_status ? get_status(request.path == "/v1/health") : get_metrics());
 }
 

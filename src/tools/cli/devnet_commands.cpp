@@ -113,10 +113,11 @@ void add_deposit_command(Command& group) {
       account = devnet.derive_trader_keys(*trader_index).get_account_id();
     }
     TUVALO_TRY(devnet::deposit_collateral(devnet, *account, amount));
-    std::cout << fmt::format("deposited {} USD to account {}\n", exchange::format_money(amount), to_hex(*account));
+    std::cout << fmt::format("deposited {} USD to account {}\n", exchange::format_money(amount),
+                             crypto::format_account_id(*account));
     return {};
   });
-  command.add_option("--account", "HEX", account, parse_fixed_hex<16>, "Any account's id, as `key show` prints it");
+  command.add_option("--account", "ID", account, crypto::parse_account_id, "Any account's id, as `key show` prints it");
   command.add_option("--trader", trader_index, "A devnet trader's index, in place of --account");
 }
 

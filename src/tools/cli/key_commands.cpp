@@ -42,7 +42,7 @@ Result<> create_account_key(const NewKeyOptions& options) {
   const crypto::TraderKeys keys = TUVALO_TRY(crypto::TraderKeys::from_phrase(phrase));
   TUVALO_TRY(write_key_file(options, keys));
   fmt::print(stderr, "Created account {}. Write down its recovery phrase, which is stored nowhere:\n",
-             to_hex(keys.get_account_id()));
+             crypto::format_account_id(keys.get_account_id()));
   std::cout << phrase << '\n';
   return {};
 }
@@ -53,7 +53,7 @@ Result<> restore_account_key(const NewKeyOptions& options) {
                                   : launch::read_text_file(options.phrase_file, launch::FileAccess::owner_only));
   const crypto::TraderKeys keys = TUVALO_TRY(crypto::TraderKeys::from_phrase(phrase));
   TUVALO_TRY(write_key_file(options, keys));
-  fmt::print(stderr, "Restored account {}.\n", to_hex(keys.get_account_id()));
+  fmt::print(stderr, "Restored account {}.\n", crypto::format_account_id(keys.get_account_id()));
   return {};
 }
 
@@ -74,7 +74,7 @@ Result<> print_public_identity(const KeyOptions& options) {
   const wallet::TradeKey signer = wallet::get_signer(key_file);
   std::cout << fmt::format(R"({{"kind":"{}","account":"{}","public_key":"{}"}})",
                            std::holds_alternative<wallet::TradeKey>(key_file) ? "trade_only" : "account",
-                           to_hex(signer.account), to_hex(signer.key.get_public_key()))
+                           crypto::format_account_id(signer.account), to_hex(signer.key.get_public_key()))
             << '\n';
   return {};
 }
@@ -129,7 +129,7 @@ void add_offline_commands(Command& group) {
 
   Command& trade = group.add_command("create-trade-key", "Create a trade-only key file and print its public key");
   auto& [new_key, account] = trade.create_state<std::pair<NewKeyOptions, crypto::AccountId>>();
-  trade.add_option("--account", "HEX", account, parse_fixed_hex<16>, "The account that it trades for").require();
+  trade.add_option("--account", "ID", account, crypto::parse_account_id, "The account that it trades for").require();
   add_new_key_options(trade, new_key);
   trade.run = [&options = new_key, &account_id = account]() -> Result<> {
     const auto key = crypto::SigningKey::from_seed(crypto::get_system_random().generate_bytes<32>());

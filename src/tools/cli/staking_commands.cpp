@@ -84,7 +84,7 @@ void print_staking_view(const execution::StakingView& view) {
     std::cout << fmt::format(row_format, entry.index ? std::to_string(*entry.index) : "-", entry.descriptor.name,
                              get_name(entry.status), format_stake(view.get_voting_stake(entry)),
                              format_stake(entry.bond), format_stake(unbonding), format_stake(entry.balance),
-                             to_hex(id));
+                             crypto::format_account_id(id));
   }
   for (const auto& [id, entry] : operators) {
     if (view.get_descriptor_in_force(entry) == entry.descriptor) continue;
@@ -108,7 +108,8 @@ void add_read_commands(Command& group) {
   };
   Command& id = group.add_command("id", "Print the operator id, which a deposit to the operator's balance names");
   id.run = [&options = add_request_options(id)]() -> Result<> {
-    std::cout << to_hex(crypto::derive_account_id(TUVALO_TRY(options.read_key()).get_public_key())) << '\n';
+    std::cout << crypto::format_account_id(crypto::derive_account_id(TUVALO_TRY(options.read_key()).get_public_key()))
+              << '\n';
     return {};
   };
 }

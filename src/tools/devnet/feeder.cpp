@@ -64,7 +64,7 @@ class OperatorClient {
     for (const protocol::Deposit& deposit : deposits) {
       entries.push_back({{"id", deposit.id},
                          {"target", get_name(deposit.target)},
-                         {"account", to_hex(deposit.account)},
+                         {"account", crypto::format_account_id(deposit.account)},
                          {"amount", deposit.amount.value}});
     }
     TUVALO_TRY(send_request("POST", "/v1/deposits", json::serialize(json::object{{"deposits", std::move(entries)}})));

@@ -118,7 +118,7 @@ Report describe_markets(const Markets& markets) {
 Report describe_balance(const AccountId& account, const AccountSnapshot& snapshot) {
   const AccountView& view = snapshot.view;
   return {{"height", snapshot.height.value},
-          {"account", to_hex(account)},
+          {"account", crypto::format_account_id(account)},
           {"balance", format_money(view.balance)},
           {"equity", format_money(view.equity)},
           {"cross_equity", format_money(view.cross_equity)},

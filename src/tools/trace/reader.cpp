@@ -10,6 +10,7 @@
 #include "exchange/exchange.hpp"
 #include "exchange/limits.hpp"
 #include "trace/line_file.hpp"
+#include "util/json_keys.hpp"
 
 namespace tuvalo::trace {
 namespace {
@@ -120,6 +121,7 @@ Result<TraceHeader> parse_header(Fields& fields) {
   if (markets == nullptr || markets->empty() || markets->size() > exchange::max_market_count) {
     fields.fail("markets", fmt::format("must be an array of 1 to {} markets", exchange::max_market_count));
   }
+  fields.refuse_unread_fields();
   if (!fields.get_result()) return tl::unexpected(fields.get_result().error());
   for (size_t index = 0; index < markets->size(); ++index) {
     const Result<> result = add_market((*markets)[index], header);
@@ -187,6 +189,7 @@ class FileSource final : public TraceSource {
       const json::value value = json::parse(*line, error, &resource);
       if (error) return make_error("invalid JSON: {}", error.message());
       if (!value.is_object()) return make_error("expected a JSON object");
+      if (has_repeated_json_key(*line, value)) return make_error("an object repeats a key");
       Fields fields(value.get_object());
       TUVALO_TRY(parse_fields(fields));
       return true;

@@ -121,7 +121,8 @@ void Reader::poll(Duration reply_timeout) {
     auto& [request_id, read] = *entry++;
     if (read.fetch && !is_link_busy && !read.fetch->poll(now, slow_holders_)) read.fetch.reset();
     if (read.account && !context_.find_account_index(*read.account)) {
-      fail(request_id, {fmt::format("account {} was not added to this client", to_hex(*read.account))});
+      fail(request_id,
+           {fmt::format("account {} was not added to this client", crypto::format_account_id(*read.account))});
     } else if (std::optional<protocol::Snapshot> snapshot = find_earlier_snapshot(read)) {
       finish_read(request_id, std::move(*snapshot));
     } else if (!read.fetch) {

@@ -43,7 +43,7 @@ std::optional<protocol::Height> find_resume_height(const std::vector<ResumedActi
 Result<AccountId> Session::add_account(AccountOptions options) {
   const protocol::PublicKey& public_key = options.key.get_public_key();
   const AccountId id = options.account.value_or(crypto::derive_account_id(public_key));
-  if (context_.find_account_index(id)) return make_error("account {} was already added", to_hex(id));
+  if (context_.find_account_index(id)) return make_error("account {} was already added", crypto::format_account_id(id));
   if (orders_.get_end() - orders_.get_begin() + options.unresolved_actions.size() >
       context_.options.max_pending_order_count) {
     return make_error("{} unresolved actions exceed max_pending_order_count", options.unresolved_actions.size());

@@ -126,7 +126,8 @@ class ThreadedTrader final : public Trader, public Listener {
       return make_error("no validator took the login within {} ms{}{}", options.connect_timeout / 1ms,
                         cause.empty() ? "" : "; last error: ", cause);
     }
-    if (!*shared_->is_authorized) return make_error("the key is not authorized for account {}", to_hex(account_id_));
+    if (!*shared_->is_authorized)
+      return make_error("the key is not authorized for account {}", crypto::format_account_id(account_id_));
     return {};
   }
 

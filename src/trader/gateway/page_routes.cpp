@@ -13,7 +13,7 @@ json::value describe_path(const std::optional<Path>& path) {
 
 ApiResult<json::value> get_identity(Services& services, const Parameters& /*parameters*/) {
   const AccountIdentity& identity = services.identity;
-  return json::object{{"accountId", to_hex(identity.account)},
+  return json::object{{"accountId", crypto::format_account_id(identity.account)},
                       {"chainId", to_hex(identity.chain_id)},
                       {"accountKeyFile", describe_path(identity.account_key_file)},
                       {"genesisFile", describe_path(identity.genesis_file)}};

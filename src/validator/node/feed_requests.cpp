@@ -2,6 +2,8 @@
 
 #include <boost/json.hpp>
 
+#include "util/json_keys.hpp"
+
 namespace tuvalo::node {
 namespace {
 
@@ -43,23 +45,11 @@ Result<std::vector<T>> read_list(const json::object& object, std::string_view na
   return entries;
 }
 
-// `text` is valid JSON, in which each colon outside a string follows one key.
-size_t count_keys(std::string_view text) {
-  size_t key_count = 0;
-  bool is_in_string = false;
-  for (size_t index = 0; index < text.size(); index += text[index] == '\\' ? 2 : 1) {
-    if (text[index] == '"') is_in_string = !is_in_string;
-    if (text[index] == ':' && !is_in_string) ++key_count;
-  }
-  return key_count;
-}
-
 Result<json::value> parse_json(std::string_view body) {
   json::error_code error;
   json::value value = json::parse(body, error);
   if (error) return make_error("the body is not JSON: {}", error.message());
-  // The parser keeps only the last value of a repeated key.
-  if (count_keys(body) != count_keys(json::serialize(value))) return make_error("an object in the body repeats a key");
+  if (has_repeated_json_key(body, value)) return make_error("an object in the body repeats a key");
   return value;
 }
 
@@ -91,7 +81,7 @@ Result<protocol::Deposit> read_deposit(const json::value& value) {
     return deposit;
   }
   const auto text = TUVALO_TRY(read_field<std::string>(object, "account"));
-  const auto account = parse_fixed_hex<sizeof deposit.account>(text);
+  const auto account = crypto::parse_account_id(text);
   if (!account) return make_error("field \"account\": {}", account.error().message);
   deposit.account = *account;
   return deposit;

@@ -43,13 +43,13 @@ TEST(FeedRequestsTest, NamesTheFaultOfAPriceRequest) {
 }
 
 TEST(FeedRequestsTest, ReadsDepositsForEachTarget) {
+  const auto account = parse_fixed_hex<16>(account_hex).value();
   const auto request = parse_deposit_request(fmt::format(R"({{"deposits":[
       {{"id":18446744073709551615,"account":"{0}","amount":5}},
       {{"id":2,"target":"operator_balance","account":"{0}","amount":6}},
       {{"id":3,"target":"insurance_fund","amount":7}}]}})",
-                                                         account_hex))
+                                                         crypto::format_account_id(account)))
                            .value();
-  const auto account = parse_fixed_hex<16>(account_hex).value();
   const auto get_fields = [&](size_t index) {
     const protocol::Deposit& deposit = request.deposits.at(index);
     return std::tuple(deposit.id, deposit.target, deposit.account, deposit.amount.value);
@@ -70,6 +70,8 @@ TEST(FeedRequestsTest, NamesTheFaultOfADeposit) {
   const std::pair<std::string_view, std::string_view> cases[]{
       {R"("id":1,"amount":5)", R"(deposits[0]: field "account" is missing)"},
       {R"("id":1,"amount":5,"account":"0001")", R"(field "account": )"},
+      {R"("id":1,"amount":5,"account":"6326a6c8d5182c7dd0a0275cb82a099b")", "the hexadecimal form has no checksum"},
+      {R"("id":1,"amount":5,"account":"tuvalo1vvn2djx4rqk8m59qyawts2sfnv7re7h5")", "checksum does not match"},
       {R"("id":1,"amount":5,"target":"fund")", R"("target" must be account, operator_balance or insurance_fund)"},
       {R"("id":1,"amount":5,"taget":"insurance_fund")", R"(unknown field "taget")"},
       {R"("id":1,"amount":5,"target":"insurance_fund","account":"00")", R"("account" must be absent)"},

@@ -47,6 +47,7 @@ void route_operator_request(Validator& validator, const api::PublicApi& api, Fee
   const auto complete = [&api, responder](const Result<>& result) {
     responder->reply(result ? api.make_json_response({}) : api.make_error_response(400, result.error().message));
   };
+  if (api.refuse_parameters(request, *responder)) return;
   const std::string route = request.method + " " + request.path;
   if (route == "POST /v1/oracle") {
     auto parsed = parse_price_request(request.body);

@@ -115,7 +115,7 @@ json::object describe_operator(const AccountId& id, const execution::Operator& e
         json::object{{"amount_micro_usd", amount.value},
                      {"release_height", release_height ? json::value(release_height->value) : nullptr}});
   }
-  json::object object{{"operator_id", to_hex(id)},
+  json::object object{{"operator_id", crypto::format_account_id(id)},
                       {"operator_key", to_hex(entry.key)},
                       {"index", entry.index ? json::value(*entry.index) : nullptr},
                       {"name", entry.descriptor.name},
@@ -178,18 +178,19 @@ Result<> check_state_current(const ValidatorStatus& status) {
 }  // namespace
 
 bool StateEndpoints::handle_request(const net::HttpRequest& request, const Responder& responder) {
-  if (request.method == "POST" && request.path == "/v1/records") {
+  const bool is_write = request.path == "/v1/records" || request.path == "/v1/raw/absence";
+  if (!is_write && std::ranges::count(read_paths, request.path) == 0) return false;
+  if (request.method != (is_write ? "POST" : "GET")) {
+    responder->reply(api_.make_error_response(405, is_write ? "this endpoint takes POST" : "this endpoint takes GET"));
+    return true;
+  }
+  if (api_.refuse_parameters(request, *responder)) return true;
+  if (request.path == "/v1/records") {
     submit_record(request.body, responder);
-  } else if (request.method == "POST" && request.path == "/v1/raw/absence") {
+  } else if (request.path == "/v1/raw/absence") {
     responder->reply(poll_absence(request));
-  } else if (request.method == "GET" && std::ranges::count(read_paths, request.path) > 0) {
-    read({request.path, responder});
-  } else if (request.path == "/v1/records" || request.path == "/v1/raw/absence") {
-    responder->reply(api_.make_error_response(405, "this endpoint takes POST"));
-  } else if (std::ranges::count(read_paths, request.path) > 0) {
-    responder->reply(api_.make_error_response(405, "this endpoint takes GET"));
   } else {
-    return false;
+    read({request.path, responder});
   }
   return true;
 }

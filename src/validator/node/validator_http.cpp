@@ -72,6 +72,7 @@ bool ValidatorHttp::handle_monitoring_request(const net::HttpRequest& request, c
     responder->reply(api_.make_error_response(405, "this endpoint takes GET"));
     return true;
   }
+  if (api_.refuse_parameters(request, *responder)) return true;
   if (request.path != "/metrics") {
     responder->reply(make_status_response(request.path == "/v1/health"));
     return true;

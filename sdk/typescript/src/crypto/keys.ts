@@ -61,11 +61,6 @@ export function generatePhrase(): string {
  * `tuvalo key restore` cannot restore.
  */
 export function deriveKeys(phrase: string, options: { readonly bip39Passphrase?: string } = {}): TraderKeys {
-  if (typeof options !== "object") {
-    throw new TypeError(
-      "a key file's passphrase is no part of the account; for a BIP-39 passphrase, pass { bip39Passphrase }",
-    );
-  }
   const { bip39Passphrase: passphrase = "" } = options;
   const words = phrase.trim().toLowerCase().split(/\s+/);
   const unknownIndex = words.findIndex((word) => !wordlist.includes(word));

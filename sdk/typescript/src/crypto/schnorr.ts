@@ -1,6 +1,7 @@
 // BIP-340 with zero auxiliary randomness. Both backends give the same signatures and the same verdicts.
 import { schnorr } from "@noble/curves/secp256k1.js";
 
+import { bytesOf, checked, createArgumentCheck } from "../argument-checks.js";
 import { loadNativeBackend } from "./native-schnorr.js";
 import { portableBackend } from "./portable-schnorr.js";
 
@@ -13,6 +14,7 @@ export interface SchnorrBackend {
   createVerifier(publicKey: Uint8Array): VerifySignature;
 }
 
+const checkSecret = createArgumentCheck("new SigningKey", { secret: bytesOf(32) });
 const backend = loadNativeBackend() ?? portableBackend;
 
 /** `native` is libsecp256k1, and about ten times as fast as `portable`, which is JavaScript. */
@@ -25,6 +27,7 @@ export class SigningKey {
 
   /** `secret` is a big-endian scalar of 32 bytes. */
   constructor(secret: Uint8Array) {
+    checkSecret([secret]);
     this.publicKey = schnorr.getPublicKey(secret);
     this.#secret = Uint8Array.from(secret);
     this.#signDigest = backend.createSigner(secret);
@@ -35,6 +38,7 @@ export class SigningKey {
   }
 
   /** `digest` has 32 bytes. */
+  @checked({ digest: bytesOf(32) })
   signDigest(digest: Uint8Array): Uint8Array {
     return this.#signDigest(digest);
   }

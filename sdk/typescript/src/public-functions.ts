@@ -1,0 +1,76 @@
+// The package's functions, each behind the check of its arguments. Code inside the package calls the unchecked ones.
+import * as accountIds from "./account-id.js";
+import {
+  anyBigInt,
+  anyBoolean,
+  anyBytes,
+  anyFunction,
+  anyString,
+  anyValue,
+  checked,
+  integerIn,
+  objectOf,
+  optional,
+  satisfying,
+} from "./argument-checks.js";
+import * as codecs from "./codec.js";
+import * as keys from "./crypto/keys.js";
+import * as decimals from "./decimal.js";
+import { accountId, viewerKey } from "./key-checks.js";
+import type { Decimal } from "./schema/trading.js";
+import * as statements from "./statement.js";
+import * as transports from "./transport.js";
+
+const codec = satisfying("a codec", (value) => typeof (value as { read?: unknown } | null)?.read === "function");
+const unit = objectOf<Decimal>({
+  mantissa: satisfying("a bigint above 0", (value) => typeof value === "bigint" && value > 0n),
+  scale: integerIn(0, 255),
+});
+const checkPhraseOptions = objectOf<{ bip39Passphrase: string }>({ bip39Passphrase: optional(anyString) });
+
+export const encode = checked({ codec, value: anyValue })(codecs.encode);
+export const decode = checked({ codec, bytes: anyBytes, isPadded: optional(anyBoolean) })(codecs.decode);
+
+export const generatePhrase = checked({})(keys.generatePhrase);
+export const deriveKeys = checked({
+  phrase: anyString,
+  options: optional((value, path) => {
+    if (typeof value === "string") {
+      throw new TypeError(
+        "a key file's passphrase is no part of the account; for a BIP-39 passphrase, pass { bip39Passphrase }",
+      );
+    }
+    checkPhraseOptions(value, path);
+  }),
+})(keys.deriveKeys);
+export const parseKeyFile = checked({ text: anyString })(keys.parseKeyFile);
+export const parseViewerKey = checked({ text: anyString })(keys.parseViewerKey);
+export const formatViewerKey = checked({ key: viewerKey })(keys.formatViewerKey);
+export const parseAccountId = checked({ text: anyString })(accountIds.parseAccountId);
+export const formatAccountId = checked({ accountId })(accountIds.formatAccountId);
+
+export const parseUnits = checked({ text: anyString, unit })(decimals.parseUnits);
+export const formatUnits = checked({ count: anyBigInt, unit })(decimals.formatUnits);
+
+export const readStatement = checked({
+  options: objectOf<statements.StatementOptions>({
+    chainId: anyString,
+    observerUrl: anyString,
+    viewerKey,
+    fromEpoch: optional(integerIn(0, 2 ** 32 - 1)),
+    bucketSize: optional(integerIn(1, statements.maxBucketSize)),
+    provesCompleteness: optional(anyBoolean),
+    trustsObserver: optional(anyBoolean),
+  }),
+})(statements.readStatement);
+
+export const openTlsTransport = checked({
+  options: objectOf<transports.TransportOptions>({
+    address: anyString,
+    tlsKey: optional(anyBytes),
+    signal: satisfying("an AbortSignal", (value) => value instanceof AbortSignal),
+    onFrame: anyFunction,
+    onPartialFrame: optional(anyFunction),
+    onClose: anyFunction,
+  }),
+})(transports.openTlsTransport);
