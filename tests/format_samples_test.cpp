@@ -201,7 +201,8 @@ void write_encrypted_gateway_journal(const Path& path) {
 }
 
 TEST_F(FormatSamplesTest, GatewayJournalOpens) {
-  for (const char* name : {"gateway-journal", "gateway-journal-2", "gateway-journal-encrypted"}) {
+  for (const char* name :
+       {"gateway-journal", "gateway-journal-2", "gateway-journal-encrypted", "gateway-journal-4-encrypted"}) {
     SCOPED_TRACE(name);
     gateway::OrderStore store;
     open_gateway_journal(
