@@ -154,7 +154,7 @@ TEST_F(PeerMeshTest, FramesOfAPeerThatStatesNoVersionAreIgnored) {
   scheduler.run_for(1s);
   ASSERT_EQ(received_count, host_count - 1);
 
-  // After this silence every connection is made again, with the empty first frame of release 0.3.0.
+  // After this silence every connection is made again, with an empty first frame.
   fabric.edit_conditions(0).filter = [](HostId, uint16_t, const net::SharedFrame&) { return nullptr; };
   scheduler.run_for(10s);
   fabric.edit_conditions(0).filter = [](HostId, uint16_t, const net::SharedFrame& frame) {

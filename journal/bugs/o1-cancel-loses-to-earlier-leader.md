@@ -37,12 +37,16 @@ The tester's script, with a cancel per millisecond of background load, in one ru
 | Direct | 2 lost | 0 |
 | Light | 1 lost | 0 |
 
-## Open: a rolling install
+## The remainder: a rolling install
 
 An independent tester (a model) lost 17 of 222 cancels while two of four validators ran release 0.4.0, which names no open round. The SDKs take another validator's
 word for such a sender. A light client whose validator runs 0.4.0 has none, and keeps the bug until that validator is upgraded (`HeldPromises.KnownIssueO1*`).
 Holding its promises until the outcome would leave it without pre-confirmations, and was not built.
 Two runs of the tester's script then lost 8 and 10 cancels. In the second, one was a direct client's, within one block. That may be a tie of ranks, and was not traced.
+
+Closed with protocol version 4, which speaks to no earlier release. Every validator names its open round, so both SDKs now hold a promise until its own sender has opened that round, or until the outcome.
+The rule that let another validator's word stand in is deleted: with it, a sender that named no round had its promises reported at once. The expected failure became
+`HeldPromises.APromiseWaitsForItsOutcomeIfNoValidatorNamesARound`, with the same set-up and assertion.
 
 ## Tests
 
@@ -53,7 +57,7 @@ Two runs of the tester's script then lost 8 and 10 cancels. In the second, one w
 Per round, one packet to each peer and a few of 13 bytes to each active client. A client verifies a second signature when the later leader answers first.
 While the open round's leader is slow or unreachable, a pre-confirmation waits for its cutoff or the end of its round. Under pressure an ingress asks the third
 leader, so a light client's pre-confirmation often comes only with its outcome. A faulty ingress can cause that too, and is not left for it.
-After an unexpected stall, the waiting orders can execute one block later. The SDKs of release 0.4.0 get no `OpenRound`, and keep the bug.
+After an unexpected stall, the waiting orders can execute one block later.
 
 Pre-confirmation p50 / p99 in ms, with four validators at 2,000 orders/s, in one run each on a busy machine. Clients have no delay to any validator.
 

@@ -18,7 +18,7 @@ export class CertificateRelay {
   /** `link`'s validator serves the state of `height`. It gets the later certificates, and is asked for missing ones. */
   exchangeCertificates(link: ValidatorLink, height: bigint, timeoutMs: number): void {
     const nowMs = performance.now();
-    if (!link.hasStatedVersions || nowMs < (this.nextExchangeTimesMs.get(link) ?? 0)) return;
+    if (nowMs < (this.nextExchangeTimesMs.get(link) ?? 0)) return;
     this.nextExchangeTimesMs.set(link, nowMs + exchangeIntervalMs);
     const { highestCertificate } = this.verifier;
     if (highestCertificate === undefined) return;

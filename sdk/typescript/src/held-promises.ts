@@ -11,12 +11,9 @@ export class HeldPromises {
 
   /** A validator's word counts only for the promises that it has sent, so a faulty one releases no other. */
   mustHold(sender: number, { evidence }: PreconfirmedProgress): boolean {
-    if (this.openRounds.size === 0) return false;
     const { epoch, round } = evidence.promise;
-    const isEarlier = (open: OpenRound) => (epoch === open.epoch ? round > open.round : epoch > open.epoch);
     const open = this.openRounds.get(sender);
-    // During a rolling install, a validator of release 0.4.0 names no round. Any other validator's word stands in.
-    return open === undefined ? [...this.openRounds.values()].every(isEarlier) : isEarlier(open);
+    return open === undefined || (epoch === open.epoch ? round > open.round : epoch > open.epoch);
   }
 
   hasPromise(id: string): boolean {

@@ -160,10 +160,9 @@ export class SnapshotRead<T extends { height: bigint }> {
     const validatorHeight = link.height;
     const timeoutMs = session.scaleTimeout(requestTimeoutMs);
     const request = { ...this.query.request, requestId: link.allocateRequestId() };
-    const message = link.hasStatedVersions ? ({ kind: "digestRequest", request } as const) : request;
     // A failure has closed the link.
     const reply = await link
-      .requestReply(message, [`${this.query.subject}Reply`, "digestReply"], timeoutMs)
+      .requestReply({ kind: "digestRequest", request }, [`${this.query.subject}Reply`, "digestReply"], timeoutMs)
       .catch(() => undefined);
     this.askedValidators.delete(validator);
     if (reply === undefined || this.answer !== undefined) return undefined;

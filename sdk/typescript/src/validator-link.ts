@@ -51,8 +51,6 @@ export class ValidatorLink {
   /** The validator's own word for its newest result, and for whether that is too old. */
   height = 0n;
   isStalled = false;
-  /** False for a validator of release 0.4.0, which serves neither digests nor certificates. */
-  hasStatedVersions = false;
   /** Resolves with the cause. */
   readonly closed: Promise<Error>;
 
@@ -220,7 +218,6 @@ export class ValidatorLink {
       if (message.kind === "genesisReply") this.context.verifier.addGenesis(message.genesis);
       if (message.kind === "epochProofs")
         for (const proof of message.proofs) this.context.verifier.addEpochProof(proof);
-      if (message.kind === "versionRange") this.hasStatedVersions = true;
       if (message.kind === "status") this.recordStatus(message);
       if (message.kind === "provenUpdates") this.height = message.certificate.header.height;
       this.onMessage?.(message);

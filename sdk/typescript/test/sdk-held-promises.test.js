@@ -39,11 +39,12 @@ test("the promise of the open round replaces a held one", () => {
   assert.deepEqual(order.progress, makeAnswer(10n));
 });
 
-test("another validator releases the promise of a sender that names no round", () => {
+test("O1: the promise of a sender that names no round is held until that sender opens it", () => {
   const { tracker, order } = holdPromise();
   tracker.addPromise(orderId, makeAnswer(12n), 3);
-  assert.equal(order.progress.state, "sent");
   tracker.addOpenRound(0, { epoch: 1, round: 12n });
+  assert.equal(order.progress.state, "sent");
+  tracker.addOpenRound(3, { epoch: 1, round: 12n });
   assert.deepEqual(order.progress, makeAnswer(12n));
 });
 

@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 
 import { Devnet, waitUntil } from "../../../tests/harness/devnet.js";
-import { decode } from "../dist/codec.js";
+import { decode, encode } from "../dist/codec.js";
 import { TraderMessage } from "../dist/schema/messages.js";
 import {
   connectTrader,
@@ -35,27 +35,39 @@ function forgeMarkets(message) {
   return message;
 }
 
-for (const statesVersions of [true, false]) {
-  test(`C39: a forged price is outvoted by ${statesVersions ? "digests" : "copies"}`, async (context) => {
-    let digestCount = 0;
-    let forgeryCount = 0;
-    const openTransport = interceptMessages((message, address) => {
-      if (message.kind === "versionRange" && (!statesVersions || address === addresses[0])) return undefined;
+/** Makes validator 0 answer a `digestRequest` with a copy of the snapshot, as a faulty validator may. */
+function requestCopiesFromValidator0(openTransport) {
+  return async (options) => {
+    const transport = await openTransport(options);
+    if (options.address !== addresses[0]) return transport;
+    const sendFrame = (frame) => {
+      const message = decode(TraderMessage, frame);
+      transport.sendFrame(message.kind === "digestRequest" ? encode(TraderMessage, message.request) : frame);
+    };
+    return { ...transport, sendFrame };
+  };
+}
+
+test("C39: a forged price is outvoted by digests", async (context) => {
+  let digestCount = 0;
+  let forgeryCount = 0;
+  const openTransport = requestCopiesFromValidator0(
+    interceptMessages((message, address) => {
       if (message.kind === "digestReply") ++digestCount;
       if (message.kind === "marketsReply" && message.result.snapshot && address === addresses[0]) {
         message.result.snapshot.markets[0].oraclePrice = 1n;
         ++forgeryCount;
       }
       return message;
-    });
-    await waitUntil("a read has met the forgery", async () => {
-      const trader = await connectTrader(context, devnet, keys, { openTransport, preferredValidator: 0 });
-      assert.notEqual((await trader.readMarkets()).markets[0].oraclePrice, 1n);
-      return forgeryCount > 0;
-    });
-    assert.equal(digestCount > 0, statesVersions);
+    }),
+  );
+  await waitUntil("a read has met the forgery", async () => {
+    const trader = await connectTrader(context, devnet, keys, { openTransport, preferredValidator: 0 });
+    assert.notEqual((await trader.readMarkets()).markets[0].oraclePrice, 1n);
+    return forgeryCount > 0;
   });
-}
+  assert.ok(digestCount > 0);
+});
 
 test("C39: a copy that does not match the confirmed digest is replaced", async (context) => {
   let copyCount = 0;
@@ -69,13 +81,14 @@ test("C39: a copy that does not match the confirmed digest is replaced", async (
 
 test("C42: one validator's markets are not accepted while the others refuse", async (context) => {
   let refusalEndTimeMs;
-  const openTransport = interceptMessages((message, address) => {
-    if (address === addresses[0]) return message.kind === "versionRange" ? undefined : forgeMarkets(message);
+  const interceptedTransport = interceptMessages((message, address) => {
+    if (address === addresses[0]) return forgeMarkets(message);
     if (message.kind !== "marketsReply" && message.kind !== "digestReply") return message;
     refusalEndTimeMs ??= performance.now() + 2000;
     if (performance.now() > refusalEndTimeMs) return message;
     return { kind: "marketsReply", requestId: message.requestId, result: { kind: "failure", reason: "over_quota" } };
   });
+  const openTransport = requestCopiesFromValidator0(interceptedTransport);
   const trader = await connectTrader(context, devnet, keys, { openTransport, preferredValidator: 0 });
   assert.notEqual((await trader.readMarkets()).markets[0].parameters.name, "FORGED");
 });

@@ -120,8 +120,6 @@ struct MarketsRequest {
   TUVALO_FIELDS(request_id)
 };
 
-// The next four go only to a validator that has sent its VersionRange.
-
 // The reply is a DigestReply in place of a long snapshot, and otherwise that of `request`.
 struct DigestRequest {
   std::variant<AccountRequest, AccountSummaryRequest, MarketsRequest> request;
@@ -322,10 +320,8 @@ struct DigestReply {
   TUVALO_FIELDS(request_id, height, digest)
 };
 
-// VersionRange precedes the first Status, if Hello names protocol version 3 or later.
-using ValidatorMessage =
-    std::variant<Disconnect, GenesisReply, EpochProofs, Status, LoginReply, Preconfirmation, Refusals, ProvenUpdates,
-                 UpdatesReply, DropReply, AccountReply, MarketsReply, LeaderSchedule, PromiseDeclined, OpenRound,
-                 VersionRange, DigestReply, Certificates>;
+using ValidatorMessage = std::variant<Disconnect, GenesisReply, EpochProofs, Status, LoginReply, Preconfirmation,
+                                      Refusals, ProvenUpdates, UpdatesReply, DropReply, AccountReply, MarketsReply,
+                                      LeaderSchedule, PromiseDeclined, OpenRound, DigestReply, Certificates>;
 
 }  // namespace tuvalo::protocol

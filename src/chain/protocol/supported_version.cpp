@@ -6,7 +6,7 @@ namespace {
 constexpr FixedBytes<6> greeting_magic{'t', 'u', 'v', 'a', 'l', 'o'};
 
 std::string format_range(const VersionRange& range) {
-  return range.min == range.max ? fmt::format("version {}", range.min)
+  return range.min >= range.max ? fmt::format("version {}", range.min)
                                 : fmt::format("versions {} to {}", range.min, range.max);
 }
 
@@ -35,7 +35,8 @@ Result<> check_version_greeting(ByteView frame) {
   Decoder decoder(frame);
   const bool has_magic = decoder.read<FixedBytes<greeting_magic.size()>>() == greeting_magic;
   const auto range = decoder.read<VersionRange>();
-  return check_version_range(has_magic && decoder.is_valid() ? range : unstated_version_range);
+  if (has_magic && decoder.is_valid()) return check_version_range(range);
+  return make_error("the other side states no protocol version, and this node speaks {}", format_range({}));
 }
 
 }  // namespace tuvalo::protocol

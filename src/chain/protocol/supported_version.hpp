@@ -5,8 +5,8 @@
 
 namespace tuvalo::protocol {
 
-// Version 1 is still executed, but its wire formats are not spoken.
-inline constexpr ProtocolVersion oldest_wire_version = 2;
+// Earlier versions are still executed, but their wire formats are not spoken.
+inline constexpr ProtocolVersion oldest_wire_version = 4;
 
 // latest_protocol_version. It is alone in its object file, so the upgrade test links a program with a later one.
 ProtocolVersion get_supported_version();
@@ -22,8 +22,6 @@ struct VersionRange {
   ProtocolVersion max = get_supported_version();
   TUVALO_FIELDS(min, max)
 };
-// What release 0.3.0 speaks. It states no version.
-inline constexpr VersionRange unstated_version_range{first_protocol_version, first_protocol_version};
 
 // Fails, naming both ranges, unless the other side shares a version with this program.
 [[nodiscard]] Result<> check_version_range(const VersionRange& remote);

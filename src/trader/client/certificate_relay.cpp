@@ -12,7 +12,7 @@ void CertificateRelay::add_certificate(const protocol::ResultCertificate& certif
 
 void CertificateRelay::exchange_certificates(Link& link, protocol::Height height, Instant now) {
   Instant& next_time = next_exchange_times_.try_emplace(*link.get_validator(), now).first->second;
-  if (!link.has_stated_versions() || now < next_time) return;
+  if (now < next_time) return;
   next_time = now + exchange_interval;
   protocol::Certificates later;
   for (auto entry = certificates_.upper_bound(height); entry != certificates_.end(); ++entry)

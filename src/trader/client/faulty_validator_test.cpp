@@ -138,17 +138,6 @@ TEST_P(FaultyValidatorTest, ValidatorsThatWithholdTheCopyDelayOnlyOneRead) {
   EXPECT_LT(chain.loop.get_now() - start_time, 100ms);
 }
 
-TEST_P(FaultyValidatorTest, ValidatorsThatStateNoVersionsConfirmWithCopies) {
-  chain.open_order_count = 100;
-  chain.loop.filter_server_frame = [](uint16_t port, Bytes& frame) {
-    if (port == ScriptedChain::get_port(0)) return true;
-    const auto message = decode<protocol::ValidatorMessage>(frame).value();
-    EXPECT_FALSE(std::holds_alternative<protocol::DigestReply>(message));
-    return !std::holds_alternative<protocol::VersionRange>(message);
-  };
-  EXPECT_EQ(read_account().value().view.open_orders.size(), 100);
-}
-
 TEST_P(FaultyValidatorTest, OneValidatorAloneGivesNeitherTheMarketsNorTheAccount) {
   silence_last_validators(GetParam() - 1);
   EXPECT_FALSE(read_markets());

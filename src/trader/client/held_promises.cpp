@@ -3,10 +3,8 @@
 namespace tuvalo::client {
 
 bool HeldPromises::must_hold(protocol::ValidatorIndex sender, const Preconfirmed& promise) const {
-  const auto has_reached = [&](const auto& entry) { return entry.second.has_reached(promise.message.promise.promise); };
-  if (const auto found = open_rounds_.find(sender); found != open_rounds_.end()) return !has_reached(*found);
-  // During a rolling install, a validator of release 0.4.0 names no round. Any other validator's word stands in.
-  return !open_rounds_.empty() && std::ranges::none_of(open_rounds_, has_reached);
+  const auto found = open_rounds_.find(sender);
+  return found == open_rounds_.end() || !found->second.has_reached(promise.message.promise.promise);
 }
 
 std::vector<std::pair<OrderNumber, PreconfirmedPtr>> HeldPromises::release_promises(protocol::ValidatorIndex sender,

@@ -1,7 +1,5 @@
 #include "client/held_promises.hpp"
 
-#include <gtest/gtest-spi.h>
-
 #include "client/client_testing.hpp"
 
 namespace tuvalo::client {
@@ -14,6 +12,8 @@ struct EarlyPromiseTest : testing::TestWithParam<PromisePath> {
   protocol::AccountId account = trader.add_account({make_test_key(0)});
 
   void SetUp() override {
+    chain.open_round_offset = 0;
+    chain.make_block();
     trader.submit(account);
     chain.loop.run_for(1s);
     ASSERT_TRUE(chain.loop.run_until([&] { return chain.get_upcoming_leader(0) == 0; }));
@@ -65,7 +65,7 @@ TEST_P(EarlyPromiseTest, IsReportedAsEvidenceBeforeADrop) {
   EXPECT_EQ(trader.preconfirmed, trader.dropped);
 }
 
-TEST(HeldPromises, AnotherValidatorReleasesThoseOfSendersThatNameNoRound) {
+TEST(HeldPromises, OnlyTheSenderReleasesAPromise) {
   const protocol::Epoch epoch(1);
   const auto promise = std::make_shared<Preconfirmed>();
   promise->message.promise.promise = {epoch, protocol::Round(11)};
@@ -74,20 +74,26 @@ TEST(HeldPromises, AnotherValidatorReleasesThoseOfSendersThatNameNoRound) {
   EXPECT_TRUE(held.must_hold(1, *promise));
   held.add_promise(7, 1, promise);
   held.add_promise(7, 2, promise);
-  EXPECT_THAT(held.release_promises(0, {epoch, protocol::Round(11)}), testing::SizeIs(1));
+  EXPECT_THAT(held.release_promises(0, {epoch, protocol::Round(11)}), testing::IsEmpty());
+  EXPECT_THAT(held.release_promises(2, {epoch, protocol::Round(11)}), testing::SizeIs(1));
   EXPECT_TRUE(held.is_empty());
 }
 
-// Without set_open_slot(), the validators name no round, like those of release 0.4.0.
-TEST(HeldPromises, KnownIssueO1NoneIsHeldIfNoValidatorNamesARound) {
+TEST(HeldPromises, APromiseWaitsForItsOutcomeIfNoValidatorNamesARound) {
   ScriptedChain chain{7};
+  chain.loop.filter_server_frame = [](uint16_t /*port*/, Bytes& frame) {
+    return !std::holds_alternative<protocol::OpenRound>(decode<protocol::ValidatorMessage>(frame).value());
+  };
   TestClient trader{chain};
   const protocol::AccountId account = trader.add_account({make_test_key(0)});
   chain.is_halted = true;
   chain.validators[chain.get_upcoming_leader(0)].ingress->set_reservation(std::nullopt);
   trader.submit(account);
   chain.loop.run_for(100ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(trader.preconfirmed.size(), 0) << "O1: an earlier round is open", "O1: ");
+  EXPECT_EQ(trader.preconfirmed.size(), 0);
+  chain.is_halted = false;
+  ASSERT_TRUE(trader.wait_until_resolved());
+  EXPECT_EQ(trader.preconfirmed.size(), 1);
 }
 
 }  // namespace

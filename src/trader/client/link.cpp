@@ -105,10 +105,6 @@ Result<> Link::handle_frame(ByteView frame) {
     return make_error("{}: {}", get_name(disconnect->reason), sanitize_text(disconnect->detail));
   }
   if (const auto* reply = std::get_if<protocol::GenesisReply>(&message)) return verifier.add_genesis(reply->genesis);
-  if (std::holds_alternative<protocol::VersionRange>(message)) {
-    has_stated_versions_ = true;
-    return {};
-  }
   if (const auto* epochs = std::get_if<protocol::EpochProofs>(&message)) {
     for (const protocol::EpochProof& proof : epochs->proofs) TUVALO_TRY(verifier.add_epoch_proof(proof));
     return check_latest_version(context_);

@@ -37,8 +37,6 @@ class Link : public std::enable_shared_from_this<Link> {
   // The rest require is_ready().
   Instant get_ready_time() const { return *ready_time_; }
   Duration get_round_trip() const { return *ready_time_ - hello_time_; }
-  // False for a validator of release 0.4.0, which serves neither digests nor certificates.
-  bool has_stated_versions() const { return has_stated_versions_; }
   // The epoch whose key this validator takes.
   protocol::Epoch get_epoch() const { return epoch_; }
   // The validator's own word for its newest result.
@@ -105,7 +103,6 @@ class Link : public std::enable_shared_from_this<Link> {
   std::optional<Instant> ready_time_;
   bool has_failed_ = false;
   bool has_timed_out_ = false;
-  bool has_stated_versions_ = false;
   protocol::Epoch epoch_;
   protocol::Height height_;
   bool is_stalled_ = false;

@@ -190,9 +190,7 @@ void Reader::start_round(Read& read, Duration reply_timeout) {
 }
 
 void Reader::send_request(Link& link, uint64_t request_id, const Read& read) const {
-  const auto send = [&](const auto& request) {
-    link.has_stated_versions() ? link.send(protocol::DigestRequest{request}) : link.send(request);
-  };
+  const auto send = [&](const auto& request) { link.send(protocol::DigestRequest{request}); };
   if (!read.account) return send(protocol::MarketsRequest{request_id});
   const AccountIndex account = *context_.find_account_index(*read.account);
   link.log_in({&account, 1});

@@ -166,7 +166,7 @@ struct ForkCheckReply {
   TUVALO_FIELDS(height, certificate)
 };
 
-// Signatures of validators that have offered the snapshot. Release 0.4.0 ignores it.
+// Signatures of validators that have offered the snapshot.
 struct SnapshotVotes {
   SnapshotOffer offer;
   protocol::SignatureSet signatures;

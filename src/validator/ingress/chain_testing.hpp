@@ -152,6 +152,8 @@ class ScriptedChain : public protocol::TestChain {
   std::optional<protocol::AccountDetail> last_account_detail;
   std::optional<protocol::ReadFailure> account_read_failure;
   size_t open_order_count = 0;
+  // From the next block's round to the one that validators name as open. By default a client holds no promise.
+  uint64_t open_round_offset = 4;
   std::vector<protocol::MarketView> markets{{.parameters = {.name = "BTCUSDC"}}};
   bool is_losing_batches = false;  // After pre-confirming them.
   std::map<std::pair<protocol::AccountId, protocol::PublicKey>, uint64_t> trade_keys;
@@ -279,6 +281,7 @@ class ScriptedChain : public protocol::TestChain {
       if (view.slots.back().leader != validator.index) continue;
       reservation = {{get_epoch(), protocol::Round(results_.size() + 1 + offset)}, view.key};
     }
+    validator.ingress->set_open_slot({get_epoch(), protocol::Round(results_.size() + 1 + open_round_offset)});
     validator.ingress->set_reservation(reservation);
     validator.ingress->set_leader_view(view);
   }

@@ -47,7 +47,7 @@ TEST_F(IngressTest, SendsOneMessagePerBatchAndPerBlockAndOnlyToTheOwner) {
   ASSERT_THAT(updates, SizeIs(1));
   EXPECT_THAT(updates[0].updates.at(0).outcomes, SizeIs(250));
   EXPECT_THAT(trader.collect<Preconfirmation>(), SizeIs(1));
-  EXPECT_THAT(other.received, SizeIs(3)) << "its versions, a status and a login reply";
+  EXPECT_THAT(other.received, SizeIs(2)) << "a status and a login reply";
 }
 
 TEST_F(IngressTest, SplitsABurstIntoBatchesThatOneRelayForwardsQuickly) {
@@ -102,7 +102,8 @@ TEST_F(IngressTest, NamesWhatIsWrongWithTheFirstMessage) {
   EXPECT_EQ(get_reason({0xff, 1}), "malformed_message");
   EXPECT_EQ(get_reason({}), "malformed_message");
   EXPECT_EQ(get_reason(encode(TraderMessage(Submit{}))), "malformed_message");
-  EXPECT_EQ(get_reason(encode(TraderMessage(Hello{{1, 0}, chain.chain_id}))), "unsupported_version");
+  for (const VersionRange versions : {VersionRange{1, 0}, {2, 2}, {2, 3}})
+    EXPECT_EQ(get_reason(encode(TraderMessage(Hello{versions, chain.chain_id}))), "unsupported_version");
   EXPECT_EQ(get_reason(encode(TraderMessage(Hello{}))), "wrong_chain");
   EXPECT_EQ(validator.ingress->get_statistics().connection_count, 1);
 }

@@ -163,9 +163,7 @@ void Server::on_frame(SessionId id, ByteView frame) {
 }
 
 Server::Handled Server::handle(Session& session, const protocol::Hello& hello) {
-  // Release 0.3.0 sends the 16-bit number 1 in these two bytes.
-  const protocol::VersionRange versions = hello.versions.max == 0 ? protocol::unstated_version_range : hello.versions;
-  if (const Result<> shared = protocol::check_version_range(versions); !shared) {
+  if (const Result<> shared = protocol::check_version_range(hello.versions); !shared) {
     return make_disconnect(DisconnectReason::unsupported_version, shared.error().message);
   }
   if (hello.chain_id != chain_id_) {
@@ -177,11 +175,8 @@ Server::Handled Server::handle(Session& session, const protocol::Hello& hello) {
                                                                       status_.finalized_height, make_status().age_ms));
   }
   session.has_hello = true;
-  session.max_version = versions.max;
   session.is_subscribed = hello.is_subscribed;
   session.known_epoch = hello.known_epoch.value_or(protocol::Epoch());
-  if (versions.max >= first_stated_version)
-    session.connection->send(encode(protocol::ValidatorMessage(protocol::VersionRange{})));
   return handle(session, protocol::StatusRequest{});
 }
 

@@ -25,8 +25,6 @@ inline constexpr int64_t key_exchange_work = 100;
 inline constexpr int64_t read_work = 40;
 // Each recipient of a push costs a system call, so the loop serves orders and promises after this many.
 inline constexpr size_t max_task_recipient_count = 8;
-// The SDKs of release 0.4.0 cannot decode a validator's VersionRange.
-inline constexpr protocol::ProtocolVersion first_stated_version = 3;
 
 class Server final : public Ingress, public std::enable_shared_from_this<Server> {
  public:

@@ -16,8 +16,6 @@ constexpr Duration packet_interval_per_requester = 24us;
 constexpr Duration min_packet_interval = 250us;
 // After a connection's last order that a leader would have denied a promise.
 constexpr Duration rationed_duration = 200ms;
-// The SDKs of release 0.4.0 cannot decode that message.
-constexpr protocol::ProtocolVersion first_open_round_version = 3;
 // Waiting pre-confirmations leave in groups of this count, or of this fraction of a longer queue.
 constexpr size_t released_reply_count = 6;
 constexpr size_t release_divisor = 10;
@@ -232,7 +230,7 @@ void Server::send_promise(promises::PromiseReply reply) {
 void Server::send_preconfirmation(SessionId id, protocol::Preconfirmation preconfirmation) {
   Session* session = sessions_.find(id);
   if (session == nullptr) return;
-  if (open_slot_ && session->max_version >= first_open_round_version && !session->validator_key) {
+  if (open_slot_ && !session->validator_key) {
     const promises::Slot slot = promises::get_slot(preconfirmation);
     if (!session->announced_open_slot || (slot > session->announced_open_slot && slot <= open_slot_))
       push_open_slot(*session);

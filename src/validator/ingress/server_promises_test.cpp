@@ -38,15 +38,6 @@ TEST_F(OpenRoundTest, IsSentUntilItReachesThePromisedRound) {
   EXPECT_THAT(open_round(101), testing::ElementsAre(98, 99, 100));
 }
 
-TEST_F(OpenRoundTest, IsNotSentToAClientOfVersion2) {
-  trader.send(Hello{.versions = {2, 2}, .chain_id = chain.chain_id, .known_epoch = chain.get_epoch()});
-  trader.send(trader.make_login_request());
-  open_round(99);
-  trader.send(trader.make_promise_request(1));
-  ASSERT_EQ(trader.collect<Preconfirmation>().size(), 1);
-  EXPECT_THAT(open_round(100), testing::IsEmpty());
-}
-
 class OvertakenActionTest : public testing::Test {
  protected:
   OvertakenActionTest() {

@@ -19,8 +19,6 @@ constexpr int64_t reply_update_work = 16;
 constexpr size_t login_grain = 16;
 // Each of an account's updates is written to all of its subscribed connections, on the loop that serves everyone.
 constexpr ptrdiff_t max_key_subscription_count = 256;
-// The SDKs of release 0.4.0 would take that reply for pruned updates, or for none missed.
-constexpr protocol::ProtocolVersion first_busy_reply_version = 3;
 
 bool has_excess_subscriptions(const AccountEntry& entry, const Login& login) {
   return std::ssize(entry.sessions) > max_key_subscription_count &&
@@ -226,8 +224,7 @@ void Server::end_invalid_logins(const std::vector<execution::RevokedKey>& revoke
 Server::Handled Server::handle(Session& session, const protocol::UpdatesRequest& request) {
   const AccountId account = request.account;
   const auto send_busy_reply = [this, account](Session& open) {
-    if (open.max_version >= first_busy_reply_version)
-      send(open, protocol::UpdatesReply{account, ReadFailure::over_quota});
+    send(open, protocol::UpdatesReply{account, ReadFailure::over_quota});
   };
   if (const auto failure = check_read(session, &account)) {
     failure == ReadFailure::unavailable ? send_busy_reply(session)

@@ -34,7 +34,6 @@ struct Session {
 
   bool has_hello = false;
   bool is_subscribed = false;
-  protocol::ProtocolVersion max_version = 0;         // that the client supports
   std::optional<protocol::PublicKey> validator_key;  // Set if another ingress has logged in with its consensus key.
   protocol::Epoch known_epoch;                       // The trader holds the proofs up to it.
   protocol::Epoch announced_epoch;                   // The last one sent in a Status.

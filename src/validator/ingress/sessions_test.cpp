@@ -64,19 +64,14 @@ TEST(Sessions, UnreadRepliesStayNearTheirLimit) {
   expect_service(trader);
 }
 
-TEST(Sessions, ABusyValidatorRefusesAnUpdatesRequestUnlessTheClientWouldMisreadThat) {
+TEST(Sessions, ABusyValidatorRefusesAnUpdatesRequestAsOverQuota) {
   ScriptedChain chain(1);
   RawTrader trader(chain, 0);
   trader.log_in();
-  RawTrader old_trader(chain, 1);
-  old_trader.send(Hello{.versions = {2, 2}, .chain_id = chain.chain_id, .known_epoch = chain.get_epoch()});
-  old_trader.send(old_trader.make_login_request());
   chain.validators[0].is_busy = true;
-  for (const RawTrader* each : {&trader, &old_trader}) each->send(UpdatesRequest{each->account});
+  trader.send(UpdatesRequest{trader.account});
   EXPECT_THAT(trader.collect<UpdatesReply>(),
               testing::ElementsAre(testing::Field(&UpdatesReply::failure, ReadFailure::over_quota)));
-  ASSERT_THAT(old_trader.collect<LoginReply>(), SizeIs(1));
-  EXPECT_THAT(old_trader.collect<UpdatesReply>(), IsEmpty());
 }
 
 TEST(Sessions, OneKeyCannotMultiplyThePushesOfItsAccount) {

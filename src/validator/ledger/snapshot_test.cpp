@@ -65,7 +65,7 @@ TEST_F(SnapshotTest, OwnLostSnapshotIsDownloadedFromOnePeer) {
       ASSERT_TRUE(validator.disk->remove_file(path));
     }
   }
-  // As among validators of release 0.4.0.
+  // No signature on a snapshot arrives.
   cluster.filter_message = [](ValidatorIndex, ValidatorIndex, Message& message) {
     return std::holds_alternative<SnapshotVotes>(message) ? std::nullopt : std::optional<Duration>(1ms);
   };

@@ -22,8 +22,7 @@ constexpr double smoothing_item_count = 2000;
 
 Result<VerifierGreeting> read_greeting(ByteView frame) {
   Decoder decoder(frame);
-  VerifierGreeting greeting{decoder.read<uint32_t>(), protocol::unstated_version_range};
-  if (!decoder.get_remaining().empty()) decoder.read(greeting.versions);
+  const auto greeting = decoder.read<VerifierGreeting>();
   if (!decoder.is_valid()) return make_error("malformed greeting: {}", decoder.get_failure());
   TUVALO_TRY(protocol::check_version_range(greeting.versions));
   return greeting;

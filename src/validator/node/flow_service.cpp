@@ -4,8 +4,6 @@
 
 namespace tuvalo::node {
 
-// Lanes of release 0.4.0 push no witnesses to the leaders.
-constexpr protocol::ProtocolVersion first_leader_push_version = 3;
 // Of all lanes' rate to LaneOptions::max_direct_bytes_per_second. Estimates differ, so leaders rely on the push in a
 // narrower range.
 constexpr double max_leader_push_ratio = 0.75;
@@ -35,15 +33,14 @@ void FlowService::on_tick(Instant now, const protocol::Committee& committee) {
   context_.peers.set_own_network_delay(controller_.estimate_network_delay(now));
   bottleneck_ = grant.bottleneck;
   lanes_.edit_lanes().set_paced(bottleneck_ == flow::Stage::network);
-  update_leader_push(committee);
+  update_leader_push();
   ingress_.post([grant, height](ingress::Ingress& ingress) { ingress.set_grant(grant, height); });
 }
 
 // Busy links have no room for the leaders' copies of the witnesses (journal/bugs/k31-faulty-lane-fails-rounds.md).
-void FlowService::update_leader_push(const protocol::Committee& committee) {
+void FlowService::update_leader_push() {
   const lanes::Lanes& lanes = lanes_.get_lanes();
-  const bool is_allowed = committee.get_version() >= first_leader_push_version && lanes.pushes_to_guards() &&
-                          context_.peers.compute_reported_network_delay() == 0us;
+  const bool is_allowed = lanes.pushes_to_guards() && context_.peers.compute_reported_network_delay() == 0us;
   const double ratio =
       lanes.get_total_bytes_per_second() / static_cast<double>(context_.config.lanes.max_direct_bytes_per_second);
   lanes_.edit_lanes().set_leader_push(is_allowed && ratio < max_leader_push_ratio);

@@ -16,7 +16,7 @@ class FlowService {
   void export_metrics() const;
 
  private:
-  void update_leader_push(const protocol::Committee& committee);
+  void update_leader_push();
 
   ValidatorContext& context_;
   IngressService& ingress_;

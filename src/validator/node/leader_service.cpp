@@ -197,8 +197,7 @@ void LeaderService::on_cutoff(uint64_t number, Instant time) {
   if (!cutoff_ || cutoff_->number != number) return;
   cutoff_->time = time;
   cutoff_slots_[lanes_.get_own_lane()] = cutoff_->slot;
-  if (sent_view_ && sent_view_->committee->get_version() >= transport::CutoffNotice::required_version)
-    context_.transport.broadcast(transport::CutoffNotice{cutoff_->slot.epoch, cutoff_->slot.round});
+  context_.transport.broadcast(transport::CutoffNotice{cutoff_->slot.epoch, cutoff_->slot.round});
   fetch_lacking_witnesses(cutoff_->slot);
   build_task_.request();
 }

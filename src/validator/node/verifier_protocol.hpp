@@ -13,7 +13,7 @@ inline constexpr size_t max_verifier_frame_bytes =
 // The verifier's first frame.
 struct VerifierGreeting {
   uint32_t thread_count = 0;
-  protocol::VersionRange versions{};  // absent in release 0.3.0
+  protocol::VersionRange versions{};
   TUVALO_FIELDS(thread_count, versions)
 };
 

@@ -19,7 +19,6 @@ namespace tuvalo::transport {
 
 // The sender leads this round. No order that reaches it from now on executes in its block.
 struct CutoffNotice {
-  static constexpr protocol::ProtocolVersion required_version = 3;
   protocol::Epoch epoch;
   protocol::Round round;
   TUVALO_FIELDS(epoch, round)

@@ -23,7 +23,7 @@ import { AccountSnapshot, AccountUpdate, MarketsSnapshot } from "./trading.js";
 
 export const protocolVersion = 4;
 /** The oldest version whose wire formats this SDK speaks. */
-export const oldestWireVersion = 2;
+export const oldestWireVersion = 4;
 export const maxSubmitEnvelopeCount = 512;
 
 export const LoginStatement = struct({ connectionKey: bytes32, account: bytes16 });
@@ -136,7 +136,6 @@ export const ValidatorMessage = union({
   leaderSchedule: struct({ slots: list(struct({ leader: u16, remainingUs: u32 })), packetIntervalUs: u32 }),
   promiseDeclined: struct({ reason: enumeration("not_leading", "no_credit") }),
   openRound: OpenRound,
-  versionRange: struct({ minVersion: u8, maxVersion: u8 }),
   digestReply: struct({ requestId: u64, height: u64, digest: bytes32 }),
   certificates,
 });
