@@ -58,7 +58,7 @@ protocol::ValidatorDescriptor make_descriptor(ValidatorIndex validator) {
   const auto format_address = [&](uint16_t port) { return net::to_string(make_address(validator, port)); };
   return {fmt::format("validator-{}", validator),
           make_consensus_key(validator).get_public_key(),
-          make_tls_identity(validator).public_key,
+          make_tls_identity(validator).certificate.public_key,
           {format_address(peer_port), format_address(sync_port), format_address(client_port), format_address(80)}};
 }
 
@@ -101,7 +101,6 @@ node::ValidatorConfig Cluster::make_config(const Host& host) const {
   const ValidatorIndex index = host.validator_index;
   return {.genesis = genesis,
           .consensus_keys = {make_consensus_key(index), make_next_consensus_key(index)},
-          .tls_identity = make_tls_identity(index),
           .storage_key = crypto::SecretKey(crypto::hash_encoded("sim/storage-key", index)),
           .data_directory = data_directory,
           .max_body_bytes = max_body_bytes_,

@@ -73,8 +73,9 @@ TEST_F(Verification, StalledVerifierDelaysOnlyTheJobThatItHolds) {
   for (const HostId host : {0, 1}) {
     const net::Address address{fmt::format("verifier-{}", host), 1};
     Process& process = cluster->create_process(host, conditions[host]);
-    verifiers.push_back(node::Verifier::start({address, identity, {identity.public_key}}, process).value());
-    endpoints.push_back({address, identity.public_key});
+    verifiers.push_back(
+        node::Verifier::start({address, identity, {{.tls_key = identity.certificate.public_key}}}, process).value());
+    endpoints.push_back({address, identity.certificate.public_key});
   }
   Process& process = cluster->create_process(2, conditions[2]);
   node::CheckDispatcher dispatcher(process.create_loop("dispatch", net::Priority::normal),

@@ -13,7 +13,7 @@ class Endpoint final : public net::Connection, public std::enable_shared_from_th
     Socket socket;
     HostId peer_host = 0;
     uint16_t server_port = 0;
-    std::optional<net::TlsPublicKey> peer_key;
+    std::optional<net::TlsCertificate> peer_certificate;
     net::ChannelBinding channel_binding{};
     net::Address remote_address;
   };
@@ -36,7 +36,7 @@ class Endpoint final : public net::Connection, public std::enable_shared_from_th
   void pause_reading() override { is_paused_ = true; }
   void resume_reading() override;
   void close() override;
-  const std::optional<net::TlsPublicKey>& get_peer_key() const override { return identity_.peer_key; }
+  const std::optional<net::TlsCertificate>& get_peer_certificate() const override { return identity_.peer_certificate; }
   const net::ChannelBinding& get_channel_binding() const override { return identity_.channel_binding; }
   const net::Address& get_remote_address() const override { return identity_.remote_address; }
 

@@ -173,36 +173,55 @@ TEST_F(Epochs, AValidatorJoinsAndAnotherRotatesItsKeyAfterAGenesisOfVersion2) {
   expect_clean_history();
 }
 
-TEST_F(Epochs, ATlsKeyAloneGetsNoSecretOrSnapshot) {
+// The thief has validator 3's address and a TLS key that its consensus key has endorsed. Only the owner's endorsement
+// is valid.
+TEST_F(Epochs, ATlsKeyWithoutAValidEndorsementGetsNoFrame) {
   start();
-  bool has_consensus_key = false;
-  cluster->fabric.edit_conditions(3).filter = [&](HostId, uint16_t server_port, net::SharedFrame frame) {
-    const auto message = decode_peer_message(*frame, server_port);
-    if (has_consensus_key || !message || !std::holds_alternative<transport::KeyProof>(*message)) return frame;
-    // Valid on another connection.
-    const std::array keys{make_consensus_key(3)};
-    return std::make_shared<const Bytes>(transport::make_key_proof_frame(keys, {1, 2, 3}));
-  };
-  size_t private_count = 0;
-  for (const HostId host : {0, 1, 2}) {
-    cluster->fabric.edit_conditions(host).filter = [&](HostId receiver, uint16_t server_port, net::SharedFrame frame) {
-      private_count += receiver == 3 && (holds_message<epochs::Message, epochs::Deal>(*frame, server_port) ||
-                                         holds_message<epochs::Message, epochs::SecretReply>(*frame, server_port) ||
-                                         holds_message<catch_up::Message, catch_up::ChunkReply>(*frame, server_port));
-      return frame;
+  cluster->kill(get_host(3));
+  ASSERT_TRUE(wait_for_epochs(1));
+  Process& process = cluster->create_process(3, get_host(3).conditions);
+  net::Loop& loop = process.create_loop("thief", net::Priority::normal);
+  const auto count_frames = [&](const net::EndorsementScope& scope, const net::TlsPublicKey& tls_key,
+                                uint64_t expiry_ms) {
+    net::TlsIdentity identity = net::make_tls_identity({1});
+    identity.certificate.endorsement =
+        encode(net::sign_endorsement(tls_key, scope, std::array{make_consensus_key(3)}, expiry_ms));
+    const auto frame_count = std::make_shared<size_t>(0);
+    std::vector<net::ConnectionPtr> connections;
+    const auto on_connect = [&](const Result<net::ConnectionPtr>& connection) {
+      connections.push_back(connection.value());
+      connections.back()->start({[frame_count](ByteView) { ++*frame_count; }, [](const net::CloseCause&) {}});
+      connections.back()->send(protocol::make_version_greeting());
     };
-  }
-  for (const bool is_owner : {false, true}) {
-    has_consensus_key = is_owner;
-    empty_disk(3);
-    run_for(2s);
-    private_count = 0;
-    cluster->start_all();
-    ASSERT_TRUE(wait_for_epochs(2));
-    EXPECT_EQ(private_count > 0, is_owner);
-  }
-  expect_clean_history();
+    const protocol::ValidatorAddresses addresses = make_descriptor(0).addresses;
+    for (const std::string& address : {addresses.peer, addresses.sync})
+      loop.get_network().connect({net::parse_address(address).value(), net::accept_any_certificate, identity},
+                                 on_connect);
+    run_for(1s);
+    EXPECT_EQ(connections.size(), 2);
+    return *frame_count;
+  };
+  const protocol::ChainId chain_id = cluster->genesis.compute_chain_id();
+  const net::TlsPublicKey tls_key = net::make_tls_identity({1}).certificate.public_key;
+  EXPECT_EQ(count_frames(chain_id, tls_key, wall_clock_origin_ms), 0) << "expired";
+  EXPECT_EQ(count_frames(chain_id, {2}, UINT64_MAX), 0) << "of another TLS key";
+  EXPECT_EQ(count_frames(node::verifier_scope, tls_key, UINT64_MAX), 0) << "for verifiers";
+  EXPECT_GT(count_frames(chain_id, tls_key, UINT64_MAX), 0);
 }
+
+// The parameter is the error of validator 2's clock in days. No block is final without that validator.
+class WrongClock : public ClusterTest, public testing::WithParamInterface<int> {};
+
+TEST_P(WrongClock, KeepsNoValidatorFromConnecting) {
+  start();
+  for (const HostId host : {2, 3}) cluster->kill(get_host(host));
+  get_host(2).conditions.clock_skew_ms = std::chrono::days(GetParam()) / 1ms;
+  cluster->start(get_host(2));
+  EXPECT_TRUE(wait_for_epochs(2));
+  EXPECT_EQ(cluster->checker.get_violation(), "");
+}
+
+INSTANTIATE_TEST_SUITE_P(Epochs, WrongClock, testing::Values(-20'000, -8, 8, 20'000));
 
 }  // namespace
 }  // namespace tuvalo::sim

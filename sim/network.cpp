@@ -90,31 +90,31 @@ void Fabric::try_connect(const std::shared_ptr<Attempt>& attempt) {
     return attempt->socket.queue->add(std::min(now + connect_retry_interval, attempt->deadline),
                                       [this, attempt] { try_connect(attempt); });
   }
-  const net::TlsPublicKey& server_key = server->options.identity.public_key;
-  if (attempt->options.server_key.value_or(server_key) != server_key) {
-    return attempt->on_connect(make_error("the server proved another key"));
-  }
-  accept(attempt, server);
+  const net::TlsCertificate certificate = server->options.get_identity().certificate;
+  if (const Result<> verdict = attempt->options.check_server(certificate); !verdict)
+    return attempt->on_connect(tl::unexpected(verdict.error()));
+  accept(attempt, server, certificate);
 }
 
 // The handshake needs the server's loop to run, so it times out against a paused or stopped process.
-void Fabric::accept(const std::shared_ptr<Attempt>& attempt, const std::shared_ptr<Server>& server) {
+void Fabric::accept(const std::shared_ptr<Attempt>& attempt, const std::shared_ptr<Server>& server,
+                    const net::TlsCertificate& server_certificate) {
   const net::ConnectOptions& options = attempt->options;
   const HostId client_host = attempt->socket.host;
   const HostId server_host = server->socket.host;
   const net::ChannelBinding binding = crypto::hash_encoded("sim/channel", scheduler_.draw());
-  std::optional<net::TlsPublicKey> client_key;
-  if (options.identity && server->options.is_client_key_allowed) client_key = options.identity->public_key;
+  std::optional<net::TlsCertificate> client_certificate;
+  if (options.identity && server->options.check_client) client_certificate = options.identity->certificate;
   const auto client_end =
       std::make_shared<Endpoint>(*this,
                                  Endpoint::Identity{attempt->socket, server_host, options.address.port,
-                                                    server->options.identity.public_key, binding, options.address},
+                                                    server_certificate, binding, options.address},
                                  options.limits);
   const auto server_end = std::make_shared<Endpoint>(*this,
                                                      Endpoint::Identity{server->socket,
                                                                         client_host,
                                                                         options.address.port,
-                                                                        client_key,
+                                                                        client_certificate,
                                                                         binding,
                                                                         {fmt::format("host-{}", client_host), 1}},
                                                      server->options.limits);
@@ -131,8 +131,8 @@ void Fabric::accept(const std::shared_ptr<Attempt>& attempt, const std::shared_p
     attempt->socket.queue->add(scheduler_.get_now() + delay / 2, [finish, client_end] { finish(client_end); });
     const std::shared_ptr<Server> listening = weak_server.lock();
     if (!listening) return;
-    const auto& is_allowed = listening->options.is_client_key_allowed;
-    if (!is_allowed || (client_key && is_allowed(*client_key))) listening->on_accept(server_end);
+    const net::CertificateCheck& check = listening->options.check_client;
+    if (!check || (client_certificate && check(*client_certificate))) listening->on_accept(server_end);
   });
 }
 

@@ -64,7 +64,8 @@ class Fabric {
   Duration draw_delay(HostId sender, HostId receiver);
   std::shared_ptr<Server> find_server(HostId client, const net::Address& address);
   void try_connect(const std::shared_ptr<Attempt>& attempt);
-  void accept(const std::shared_ptr<Attempt>& attempt, const std::shared_ptr<Server>& server);
+  void accept(const std::shared_ptr<Attempt>& attempt, const std::shared_ptr<Server>& server,
+              const net::TlsCertificate& server_certificate);
 
   Scheduler& scheduler_;
   Duration max_delay_;

@@ -64,7 +64,9 @@ TEST_F(PathMisuseTest, AnIngressThatFillsTheLeadersLanesDoesNotProlongAHalt) {
   cluster.kill(cluster.hosts[0]);
   const MachineConditions conditions;
   Process& process = cluster.create_process(32, conditions);
-  ingress::LeaderConnections connections(process.create_loop("ingress", net::Priority::latency_critical),
+  const net::IdentityIssuer issuer(process, process.get_random(), cluster.genesis.compute_chain_id(),
+                                   {make_consensus_key(0)});
+  ingress::LeaderConnections connections(process.create_loop("ingress", net::Priority::latency_critical), issuer,
                                          [](ValidatorIndex, const ValidatorMessage&) {});
   const ingress::LeaderView view{
       Committee::create(compute_hash(cluster.genesis), cluster.checker.get_epoch_info()).value(),

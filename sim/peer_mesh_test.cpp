@@ -2,7 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include "protocol/chain_testing.hpp"
 #include "protocol/supported_version.hpp"
 #include "sim/process.hpp"
 
@@ -10,6 +9,7 @@ namespace tuvalo::sim {
 namespace {
 
 constexpr size_t host_count = 11;
+constexpr net::EndorsementScope scope{1};
 constexpr Duration deferral_interval = 100ms;
 // Covers the simulated latencies of a loop.
 constexpr Duration tolerance = 5ms;
@@ -20,27 +20,25 @@ class PeerMeshTest : public testing::Test {
   PeerMeshTest() {
     for (protocol::ValidatorIndex index = 0; index < host_count; ++index) {
       const net::Address address{fmt::format("host-{}", index), 1};
-      const net::TlsIdentity identity{.public_key = {static_cast<uint8_t>(index)}};
-      const auto key = crypto::SigningKey::from_seed({static_cast<uint8_t>(index + 1)});
-      validators.push_back({.index = index,
-                            .consensus_key = key.get_public_key(),
-                            .tls_key = identity.public_key,
-                            .addresses = {net::to_string(address)}});
+      const std::vector keys{make_key(index), make_key(index, 1)};
+      validators.push_back(
+          {.index = index, .consensus_key = keys.front().get_public_key(), .addresses = {net::to_string(address)}});
       Process& process = processes.emplace_back(scheduler, fabric, index, conditions);
       net::Loop& loop = process.create_loop("peer", net::Priority::latency_critical);
-      transport::PeerMesh& mesh =
-          meshes.emplace_back(loop, process,
-                              transport::MeshOptions{.listen_address = address,
-                                                     .identity = identity,
-                                                     .deferral_interval = deferral_interval,
-                                                     .silence_timeout = 6s,
-                                                     .consensus_keys = {key}},
-                              [this](protocol::ValidatorIndex, ByteView frame, transport::FrameCharge) {
-                                if (frame.front() != transport::KeyProof::message_index) ++received_count;
-                              });
-      const net::ListenOptions options{address, identity, [](const net::TlsPublicKey&) { return true; }};
+      const auto issuer = std::make_shared<net::IdentityIssuer>(process, process.get_random(), scope, keys);
+      transport::PeerMesh& mesh = meshes.emplace_back(
+          loop, process,
+          transport::MeshOptions{
+              .listen_address = address,
+              .issuer = issuer,
+              .deferral_interval = deferral_interval,
+              .silence_timeout = 6s,
+              .on_later_epoch_suspected = [this](protocol::ValidatorIndex peer) { suspected_peers.insert(peer); }},
+          [this](protocol::ValidatorIndex, ByteView, transport::FrameCharge) { ++received_count; });
+      const net::ListenOptions options{address, [issuer] { return issuer->get_identity(); },
+                                       net::accept_any_certificate};
       listeners.push_back(
-          loop.get_network().listen(options, std::bind_front(&transport::PeerMesh::accept, &mesh)).value());
+          loop.get_network().listen(options, std::bind_front(&PeerMeshTest::accept, this, std::ref(mesh))).value());
     }
     for (transport::PeerMesh& mesh : meshes) mesh.set_peers(validators);
     scheduler.run_for(3s);
@@ -60,26 +58,27 @@ class PeerMeshTest : public testing::Test {
     meshes.front().broadcast(std::make_shared<const Bytes>(byte_count), is_deferrable);
   }
 
-  // Starts an epoch whose committee is `members`.
-  void start_epoch(std::vector<protocol::ValidatorInfo> members) {
-    const protocol::TestChain chain(protocol::make_test_genesis());
-    protocol::EpochInfo info = chain.committee->get_info();
-    std::erase_if(info.validators, [&](const protocol::ValidatorInfo& member) {
-      return std::ranges::count(members, member.index, &protocol::ValidatorInfo::index) == 0;
-    });
-    for (protocol::ValidatorInfo& member : info.validators) member.tls_key = validators[member.index].tls_key;
-    const auto previous = std::exchange(committee, protocol::Committee::create(chain.chain_id, info).value());
-    if (previous) peer_policy.add_retired_keys(*previous, *committee);
-    for (transport::PeerMesh& mesh : meshes) mesh.set_peers(members, peer_policy);
-    scheduler.run_for(5s);
+  // Each host holds its keys of generations 0 and 1.
+  static crypto::SigningKey make_key(protocol::ValidatorIndex index, uint8_t generation = 0) {
+    return crypto::SigningKey::from_seed({static_cast<uint8_t>(index + 1), generation});
+  }
+
+  void accept(transport::PeerMesh& mesh, const net::ConnectionPtr& connection) {
+    for (const protocol::ValidatorInfo& validator : validators) {
+      if (net::verify_endorsement(*connection->get_peer_certificate(), scope, validator.consensus_key, 0))
+        return mesh.accept(validator.index, validator.consensus_key, connection);
+    }
+  }
+
+  void start_epoch(const std::vector<protocol::ValidatorInfo>& members) {
+    for (transport::PeerMesh& mesh : meshes) mesh.set_peers(members);
   }
 
   bool is_fully_connected() const {
     return std::ranges::count(meshes, host_count - 1, &transport::PeerMesh::get_connected_count) == host_count;
   }
 
-  protocol::CommitteePtr committee;
-  transport::PeerPolicy peer_policy;
+  std::set<protocol::ValidatorIndex> suspected_peers;
   Scheduler scheduler{1};
   Fabric fabric{scheduler, 1ms};
   MachineConditions conditions;
@@ -100,39 +99,37 @@ TEST_F(PeerMeshTest, SmallBacklogsLeaveTogetherAfterTheDeferralInterval) {
   EXPECT_EQ(send_times.size(), host_count - 1);
 }
 
-TEST_F(PeerMeshTest, ARetiredTlsKeyConnectsOnlyWithTheConsensusKey) {
-  const transport::PeerPolicy policy{.retired_tls_keys = {{1, {validators[1].tls_key}}}};
-  validators[1].tls_key = {99};
-  const protocol::PublicKey consensus_key = std::exchange(validators[1].consensus_key, validators[2].consensus_key);
-  meshes.front().set_peers(validators, policy);
+TEST_F(PeerMeshTest, ARetiredKeyLosesItsConnectionAndGetsNoOther) {
+  const protocol::PublicKey key = std::exchange(validators[1].consensus_key, make_key(1, 2).get_public_key());
+  meshes.front().set_peers(validators);
   EXPECT_FALSE(scheduler.run_until([&] { return meshes.front().get_connected_count() != host_count - 2; }, 5s));
-  validators[1].consensus_key = consensus_key;
-  meshes.front().set_peers(validators, policy);
+  EXPECT_THAT(suspected_peers, testing::ElementsAre(1));
+  validators[1].consensus_key = key;
+  meshes.front().set_peers(validators);
   scheduler.run_for(5s);
   EXPECT_EQ(meshes.front().get_connected_count(), host_count - 1);
 }
 
-TEST_F(PeerMeshTest, PeersThatHaveMissedSeveralTlsKeyChangesStayConnectedAndReconnect) {
+TEST_F(PeerMeshTest, PeersThatRotateTheirKeysStayConnectedAndReconnect) {
+  for (const uint8_t index : {1, 2}) validators[index].consensus_key = make_key(index, 1).get_public_key();
   start_epoch(validators);
-  for (const uint8_t first_byte : {97, 98, 99}) {
-    for (const uint8_t index : {1, 2}) validators[index].tls_key = {first_byte, index};
-    start_epoch(validators);
-    EXPECT_TRUE(is_fully_connected());
-  }
+  EXPECT_FALSE(scheduler.run_until([&] { return !is_fully_connected(); }, 5s));
   for (const HostId host : {0, 2}) fabric.cut_link(host, 1);
   ASSERT_TRUE(scheduler.run_until([&] { return meshes[1].get_connected_count() == host_count - 3; }, 30s));
   fabric.heal_links();
   scheduler.run_for(30s);
   EXPECT_TRUE(is_fully_connected());
+  EXPECT_THAT(suspected_peers, testing::IsEmpty());
 }
 
-TEST_F(PeerMeshTest, APeerWhoseTlsKeyChangedInJailConnectsWithItsOldKey) {
-  start_epoch(validators);
+TEST_F(PeerMeshTest, APeerWhoseKeyChangedInJailConnects) {
   std::vector<protocol::ValidatorInfo> others = validators;
   others.erase(others.begin() + 1);
   start_epoch(others);
-  validators[1].tls_key = {99};
+  scheduler.run_for(5s);
+  validators[1].consensus_key = make_key(1, 1).get_public_key();
   start_epoch(validators);
+  scheduler.run_for(10s);
   EXPECT_TRUE(is_fully_connected());
 }
 

@@ -81,8 +81,8 @@ class Markers {
 class RecordingVerifier {
  public:
   RecordingVerifier() {
-    listener_ = require_value(
-        loop_.get_network().listen({{"127.0.0.1"}, identity_}, [this](const net::ConnectionPtr& connection) {
+    listener_ = require_value(loop_.get_network().listen(
+        {{"127.0.0.1"}, net::make_constant_source(identity_)}, [this](const net::ConnectionPtr& connection) {
           connections_.push_back(connection);
           connection->start(
               {[this, peer = connection.get()](ByteView frame) { answer_request(*peer, frame); }, [](const auto&) {}});
@@ -93,7 +93,7 @@ class RecordingVerifier {
 
   std::string format_config() const {
     return fmt::format("\n[[verifiers]]\naddress = \"{}\"\ntls_key = \"{}\"\n", to_string(listener_->get_address()),
-                       to_hex(identity_.public_key));
+                       to_hex(identity_.certificate.public_key));
   }
   std::string get_received_bytes() const {
     const std::lock_guard lock(mutex_);
@@ -329,14 +329,18 @@ TEST(OutsiderTest, AKeyOutsideTheValidatorSetGetsNoFrameFromAValidator) {
     connections.push_back(*connection);
     connections.back()->start({[&](ByteView) { ++frame_count; }, [&](const net::CloseCause&) { ++closed_count; }});
   };
+  net::IdentityIssuer issuer(runtime.get_clock(), crypto::get_system_random(),
+                             cluster.get_devnet().genesis.compute_chain_id(), {crypto::SigningKey::from_seed({1})});
+  const std::vector<std::optional<net::TlsIdentity>> identities{std::nullopt, net::make_tls_identity({1}),
+                                                                issuer.get_identity()};
   for (const std::string& address : {validator.addresses.peer, validator.addresses.sync}) {
-    for (const auto& identity : {std::optional<net::TlsIdentity>(), std::optional(net::make_tls_identity({1}))}) {
+    for (const auto& identity : identities) {
       const net::ConnectOptions options{
-          require_value(net::parse_address(address)), validator.tls_key, identity, {}, default_timeout};
+          require_value(net::parse_address(address)), net::accept_any_certificate, identity, {}, default_timeout};
       loop.post([&, options] { loop.get_network().connect(options, on_connect); });
     }
   }
-  EXPECT_TRUE(wait_until(default_timeout, [&] { return closed_count == 4; }));
+  EXPECT_TRUE(wait_until(default_timeout, [&] { return closed_count == 2 * identities.size(); }));
   runtime.stop();
   EXPECT_EQ(frame_count, 0);
   cluster.wait_for_progress(0);

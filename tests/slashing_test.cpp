@@ -65,8 +65,9 @@ void expect_double_voter_slashed() {
     }
   };
   const net::Address address = require_value(net::parse_address(view.epoch.validators.at(4).addresses.peer));
-  transport.emplace(loop, std::vector{&loop}, runtime.get_clock(), transport::MeshOptions{address, keys.tls_identity},
-                    on_message);
+  const auto issuer = std::make_shared<net::IdentityIssuer>(runtime.get_clock(), crypto::get_system_random(), chain_id,
+                                                            std::vector{keys.consensus_key});
+  transport.emplace(loop, std::vector{&loop}, runtime.get_clock(), transport::MeshOptions{address, issuer}, on_message);
   require_value(transport->start());
   loop.post([&] { transport->set_peers(view.epoch.validators); });
 

@@ -133,22 +133,24 @@ TEST(StakingTest, AValidatorRotatesItsConsensusKey) {
   cluster.wait_for_progress(3, 80);
 }
 
-TEST(StakingTest, AnEmptyDiskFindsItsPeersAfterEveryGenesisTlsKeyIsRotated) {
+TEST(StakingTest, AnEmptyDiskFindsItsPeersAfterEveryGenesisKeyIsRotated) {
   const Cluster cluster({"--epoch-blocks", "50"});
   for (const size_t index : {3, 2, 1, 0}) {
     const std::string validator = std::to_string(index);
     const Path next_keys = cluster.get_path("next-keys-" + validator);
-    run_tuvalo_to_success({"keygen", "--dir", next_keys, "--only", "tls"});
-    const std::string next_key = to_hex(require_value(launch::read_tls_identity(next_keys / "tls.key")).public_key);
-    run_request(cluster, index, {"stake", "update", "--tls-key", next_key});
+    run_tuvalo_to_success({"keygen", "--dir", next_keys, "--only", "consensus"});
+    const Path key_path = next_keys / "consensus.key";
+    const PublicKey next_key =
+        require_value(launch::read_signing_key(key_path, launch::KeyKind::consensus)).get_public_key();
+    run_request(cluster, index, {"stake", "update", "--consensus-key-file", key_path});
     // The others drop the old key as soon as the epoch is announced.
     const std::string witness_url = cluster.get_url((index + 1) % 4);
     auto session = require_value(operator_tools::ChainSession::open(witness_url, {}, default_timeout));
     require_value(session.wait_until("the new key", [&] {
-      return to_hex(require_value(session.fetch_staking_view()).epoch.validators.at(index).tls_key) == next_key;
+      return require_value(session.fetch_staking_view()).epoch.validators.at(index).consensus_key == next_key;
     }));
     cluster.run_command("down", {"--validator", validator});
-    std::filesystem::rename(next_keys / "tls.key", get_key_directory(cluster, index) / "tls.key");
+    std::filesystem::rename(key_path, get_key_directory(cluster, index) / "consensus.key");
     cluster.run_command("start");
     wait_until_voting(cluster.get_url(index));
   }

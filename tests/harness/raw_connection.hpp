@@ -13,7 +13,7 @@ class RawConnection {
  public:
   explicit RawConnection(const protocol::ValidatorDescriptor& validator) {
     const net::ConnectOptions options{.address = require_value(net::parse_address(validator.addresses.client)),
-                                      .server_key = validator.tls_key,
+                                      .check_server = net::accept_any_certificate,
                                       .timeout = default_timeout};
     loop_.post([this, options] {
       loop_.get_network().connect(options, [this](Result<net::ConnectionPtr> connection) {

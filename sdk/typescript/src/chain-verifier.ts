@@ -20,6 +20,8 @@ const maxEpochEndBlocks = 512n;
 export class ChainVerifier {
   readonly chainId: Uint8Array;
   highestCertificate: ResultCertificate | undefined;
+  /** The block time in the newest epoch proof. */
+  epochTimeMs = 0n;
   private verifiedGenesis: Genesis | undefined;
   private readonly committees: Committee[] = [];
   /** By epoch: the height of the result that announced its successor. */
@@ -93,6 +95,7 @@ export class ChainVerifier {
       );
     }
     this.announcementHeights.push(height);
+    this.epochTimeMs = certificate.header.timeMs;
     this.endHeights.set(epoch, height + maxEpochEndBlocks);
     this.committees.push(new Committee(info.epoch, info.validators, info.keys));
   }
@@ -174,14 +177,18 @@ export class ChainVerifier {
     return computeTaggedHash(tag, this.chainId, encodedValue);
   }
 
-  private verifySignature(validator: ValidatorInfo, digest: Uint8Array, signature: Uint8Array, subject: string): void {
-    const cacheKey = bytesToHex(validator.consensusKey);
+  getVerifyingKey(consensusKey: Uint8Array): VerifyingKey {
+    const cacheKey = bytesToHex(consensusKey);
     let key = this.verifyingKeys.get(cacheKey);
     if (key === undefined) {
       if (this.verifyingKeys.size === maxCachedKeyCount) this.verifyingKeys.clear();
-      this.verifyingKeys.set(cacheKey, (key = new VerifyingKey(validator.consensusKey)));
+      this.verifyingKeys.set(cacheKey, (key = new VerifyingKey(consensusKey)));
     }
-    if (!key.verifySignature(digest, signature)) {
+    return key;
+  }
+
+  private verifySignature(validator: ValidatorInfo, digest: Uint8Array, signature: Uint8Array, subject: string): void {
+    if (!this.getVerifyingKey(validator.consensusKey).verifySignature(digest, signature)) {
       throw new VerificationError(`${subject} has no valid signature of validator ${validator.index}`);
     }
   }

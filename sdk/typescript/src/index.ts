@@ -30,4 +30,5 @@ export type {
   TraderOptions,
   TraderStatus,
 } from "./trader.js";
+export type { TlsCertificate } from "./endorsement.js";
 export type { OpenTransport, Transport, TransportOptions } from "./transport.js";

@@ -71,7 +71,7 @@ export class LeaderLinks {
     this.entries.clear();
   }
 
-  private async runLink({ index, addresses, tlsKey }: ValidatorInfo, failureCount: number, timeoutMs: number) {
+  private async runLink({ index, addresses, consensusKey }: ValidatorInfo, failureCount: number, timeoutMs: number) {
     const link = new ValidatorLink(this.context, (message) => {
       checkLogin(message);
       this.listener.onMessage(message, index);
@@ -79,7 +79,7 @@ export class LeaderLinks {
     const entry: Entry = { link, isLoggedIn: false, failureCount, deadlineMs: Infinity };
     this.entries.set(index, entry);
     try {
-      await link.open(addresses.client, tlsKey, timeoutMs * 2 ** failureCount);
+      await link.open(addresses.client, consensusKey, timeoutMs * 2 ** failureCount);
       await link.logIn(timeoutMs * 2 ** failureCount);
       entry.isLoggedIn = true;
       entry.deadlineMs = performance.now() + keepaliveIntervalMs;

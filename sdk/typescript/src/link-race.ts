@@ -10,7 +10,7 @@ const hedgeDelayMs = 100;
 export interface LinkTarget {
   readonly address: string;
   /** Absent for a seed. */
-  readonly tlsKey?: Uint8Array;
+  readonly consensusKey?: Uint8Array;
 }
 
 export interface RaceResult {
@@ -30,9 +30,9 @@ export async function raceLinks(
   const result: RaceResult = { winnerIndex: undefined, failures: new Map() };
   const attempts = new Map<ValidatorLink, Promise<void>>();
   const closeLinks = () => attempts.forEach((_, link) => link.close());
-  const runAttempt = async (link: ValidatorLink, { address, tlsKey }: LinkTarget, index: number) => {
+  const runAttempt = async (link: ValidatorLink, { address, consensusKey }: LinkTarget, index: number) => {
     try {
-      const { epoch } = await link.open(address, tlsKey, timeoutMs);
+      const { epoch } = await link.open(address, consensusKey, timeoutMs);
       if (epoch === 0) throw new Error("the chain has no epoch key yet");
       result.winnerIndex ??= index;
       closeLinks();

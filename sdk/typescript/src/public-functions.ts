@@ -67,7 +67,7 @@ export const readStatement = checked({
 export const openTlsTransport = checked({
   options: objectOf<transports.TransportOptions>({
     address: anyString,
-    tlsKey: optional(anyBytes),
+    checkCertificate: anyFunction,
     signal: satisfying("an AbortSignal", (value) => value instanceof AbortSignal),
     onFrame: anyFunction,
     onPartialFrame: optional(anyFunction),

@@ -183,7 +183,7 @@ export class Session {
     ];
     if (this.connectTimeoutCount < maxSequentialTimeoutCount) return ordered[0] as ValidatorInfo;
     this.connectTimeoutCount = 0;
-    const targets = ordered.map(({ addresses, tlsKey }) => ({ address: addresses.client, tlsKey }));
+    const targets = ordered.map(({ addresses, consensusKey }) => ({ address: addresses.client, consensusKey }));
     return ordered[(await this.findResponsiveTarget(targets)) ?? 0] as ValidatorInfo;
   }
 
@@ -194,7 +194,7 @@ export class Session {
     this.attemptedLink = link;
     this.validator = validator;
     try {
-      await link.open(validator.addresses.client, validator.tlsKey, this.scaleTimeout(connectTimeoutMs));
+      await link.open(validator.addresses.client, validator.consensusKey, this.scaleTimeout(connectTimeoutMs));
       const loginStartMs = this.activeTimeMs;
       await link.logIn(this.scaleTimeout(connectTimeoutMs));
       if (link.isClosed || this.head.height === 0n) throw new Error("no result was certified");

@@ -1,9 +1,10 @@
-// Length-prefixed frames over TLS 1.3, with the server's Ed25519 key pinned.
+// Length-prefixed frames over TLS 1.3, with a check of the server's certificate by the caller.
 import { once } from "node:events";
 import { connect } from "node:tls";
 import type { TLSSocket } from "node:tls";
 
 import { encode, u32 } from "./codec.js";
+import type { TlsCertificate } from "./endorsement.js";
 
 export interface Transport {
   /** The TLS exporter value of RFC 9266, which a login signs. */
@@ -14,8 +15,8 @@ export interface Transport {
 export interface TransportOptions {
   /** `host:port`, with an IPv6 host in brackets. */
   readonly address: string;
-  /** Without it, any key is accepted. */
-  readonly tlsKey: Uint8Array | undefined;
+  /** Throws to refuse the server. It must be called before any frame is sent or delivered. */
+  readonly checkCertificate: (certificate: TlsCertificate) => void;
   /** Closes the connection at any stage. */
   readonly signal: AbortSignal;
   readonly onFrame: (frame: Uint8Array) => void;
@@ -59,22 +60,30 @@ function receiveFrames(socket: TLSSocket, { onFrame, onPartialFrame }: Transport
   });
 }
 
+function readCertificate(socket: TLSSocket): TlsCertificate {
+  const certificate = socket.getPeerX509Certificate();
+  if (certificate?.publicKey.asymmetricKeyType !== "ed25519") throw new Error("the server's TLS key is not Ed25519");
+  const [, endorsement = ""] = /^URI:tuvalo:([0-9a-f]+)/.exec(certificate.subjectAltName ?? "") ?? [];
+  return {
+    tlsKey: Buffer.from(certificate.publicKey.export({ format: "jwk" }).x ?? "", "base64url"),
+    endorsement: Buffer.from(endorsement, "hex"),
+  };
+}
+
 export const openTlsTransport: OpenTransport = async (options) => {
-  const { address, tlsKey, signal, onClose } = options;
+  const { address, checkCertificate, signal, onClose } = options;
   signal.throwIfAborted();
-  // The certificate is self-signed, so the pinned key below replaces the usual chain and name checks.
+  // The certificate is self-signed, so checkCertificate replaces the usual chain and name checks.
   const socket = connect({ ...parseAddress(address), minVersion: "TLSv1.3", rejectUnauthorized: false });
   signal.addEventListener("abort", () => socket.destroy());
   socket.setNoDelay().on("error", onClose);
   socket.on("close", () => onClose(new Error("the connection closed")));
   await once(socket, "secureConnect", { signal });
-  const serverKey = socket.getPeerX509Certificate()?.publicKey;
-  const isPinned = (key: Uint8Array) =>
-    serverKey?.asymmetricKeyType === "ed25519" &&
-    serverKey.export({ format: "jwk" }).x === Buffer.from(key).toString("base64url");
-  if (tlsKey !== undefined && !isPinned(tlsKey)) {
+  try {
+    checkCertificate(readCertificate(socket));
+  } catch (error) {
     socket.destroy();
-    throw new Error("the server's TLS key is not the one in the validator set");
+    throw error;
   }
   receiveFrames(socket, options);
   return {

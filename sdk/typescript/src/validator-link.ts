@@ -3,6 +3,8 @@
 import type { ChainVerifier } from "./chain-verifier.js";
 import { decode, encode } from "./codec.js";
 import type { Signer } from "./crypto/keys.js";
+import { verifyEndorsement } from "./endorsement.js";
+import type { TlsCertificate } from "./endorsement.js";
 import { TimeoutError, toError } from "./errors.js";
 import type { LoginSigner } from "./login-signer.js";
 import { oldestWireVersion, protocolVersion, TraderMessage, ValidatorMessage } from "./schema/messages.js";
@@ -79,21 +81,27 @@ export class ValidatorLink {
     return this.statusRequests.length > 0;
   }
 
-  /** Connects, and follows the validator's epochs. `timeoutMs` applies to each round trip. */
-  async open(address: string, tlsKey: Uint8Array | undefined, timeoutMs: number): Promise<MessageOf<"status">> {
+  /** Connects, and follows the validator's epochs. `timeoutMs` applies to each round trip. A seed has no `consensusKey`. */
+  async open(address: string, consensusKey: Uint8Array | undefined, timeoutMs: number): Promise<MessageOf<"status">> {
     const { verifier, openTransport } = this.context;
     const { signal } = this.abortController;
     const timer = this.closeAfter(timeoutMs, "TLS handshake");
+    let checkedCertificate: TlsCertificate | undefined;
+    const checkCertificate = (certificate: TlsCertificate) => {
+      if (consensusKey !== undefined) verifyEndorsement(verifier, consensusKey, certificate);
+      checkedCertificate = certificate;
+    };
     try {
       const onClose = (cause: Error) => this.close(cause);
       this.transport = await openTransport({
         address,
-        tlsKey,
+        checkCertificate,
         signal,
         onClose,
         onFrame: (frame) => this.receiveFrame(frame),
         onPartialFrame: () => this.recordPartialFrame(),
       });
+      if (checkedCertificate === undefined) throw new Error("openTransport did not call checkCertificate");
     } catch (error) {
       this.close(toError(error));
       throw signal.reason;

@@ -37,7 +37,7 @@ export class WitnessLinks {
   }
 
   /** Opens a link unless one is open, or has just failed to log in. */
-  getWitness({ index, addresses, tlsKey }: ValidatorInfo, timeoutMs: number): Witness {
+  getWitness({ index, addresses, consensusKey }: ValidatorInfo, timeoutMs: number): Witness {
     const openTimeMs = performance.now();
     const known = this.witnesses.get(index);
     if (known !== undefined) {
@@ -49,7 +49,7 @@ export class WitnessLinks {
         link.close();
         return;
       }
-      await link.open(addresses.client, tlsKey, timeoutMs);
+      await link.open(addresses.client, consensusKey, timeoutMs);
       await link.logIn(timeoutMs);
       witness.isLoggedIn = true;
     };

@@ -300,12 +300,12 @@ test("bad options and orders get an error that names the cause", async (context)
   await assert.rejects(connecting, /wrong_chain/);
   const transportOptions = {
     address,
-    tlsKey: new Uint8Array(32),
+    checkCertificate: () => assert.fail("refused by the test"),
     signal: new AbortController().signal,
     onFrame() {},
     onClose() {},
   };
-  await assert.rejects(openTlsTransport(transportOptions), /TLS key is not the one in the validator set/);
+  await assert.rejects(openTlsTransport(transportOptions), /refused by the test/);
 
   const trader = await connectTrader(context, devnet, signer);
   const order = await makeOrder(trader, "buy");

@@ -16,7 +16,7 @@ Handshake::Handshake(EventLoop& loop, HandshakeQueue& queue, TlsContext context,
       link_{.socket = Socket(loop.get_poller())} {}
 
 void Handshake::start_as_client(const ConnectOptions& options, Resolver& resolver) {
-  server_key_ = options.server_key;
+  check_peer_ = options.check_server;
   link_.remote_address = options.address;
   start_timer(options.timeout);
 
@@ -98,7 +98,7 @@ bool Handshake::check_peer() {
 
 // Until send_output() runs, the worker alone touches the session, the two buffers and `progress_`.
 void Handshake::compute_step() {
-  if (!link_.session) link_.session = std::make_unique<TlsSession>(context_, server_key_);
+  if (!link_.session) link_.session = std::make_unique<TlsSession>(context_, std::move(check_peer_));
   ByteView input = link_.received;
   output_.clear();
   progress_ = link_.session->continue_handshake(input, output_);

@@ -36,8 +36,8 @@ class Handshake : public std::enable_shared_from_this<Handshake> {
   EventLoop& loop_;
   HandshakeQueue& queue_;
   TlsContext context_;
-  Handler on_finish_;  // Empty once called.
-  std::optional<TlsPublicKey> server_key_;
+  Handler on_finish_;                                     // Empty once called.
+  CertificateCheck check_peer_ = accept_any_certificate;  // A listener checks after the handshake.
   SecureSocket link_;
   Bytes output_;
   Result<bool> progress_;  // Of the latest step: whether it was the last.

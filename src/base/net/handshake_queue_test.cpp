@@ -81,7 +81,8 @@ TEST(Handshake, IsNotComputedForAClientThatHasLeft) {
   EventLoop loop("test", Priority::normal, pool, resolver);
   std::promise<void> departure;
   loop.post([has_left = departure.get_future().share()] { has_left.wait(); });
-  const ListenOptions options{.address = {"127.0.0.1", 0}, .identity = make_tls_identity({1})};
+  const ListenOptions options{.address = {"127.0.0.1", 0},
+                              .get_identity = make_constant_source(make_tls_identity({1}))};
   auto listener = loop.get_network().listen(options, [](const ConnectionPtr&) {}).value();
 
   asio::io_context context;

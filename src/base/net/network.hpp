@@ -11,23 +11,16 @@
 #include <optional>
 
 #include "net/address.hpp"
+#include "net/certificate.hpp"
 #include "util/bytes.hpp"
 #include "util/time.hpp"
 
 namespace tuvalo::net {
 
-using TlsPublicKey = FixedBytes<32>;
 // Equal at both ends of one connection and different for every other (RFC 9266), so a signature over it cannot be
 // relayed to another connection.
 using ChannelBinding = FixedBytes<32>;
 using SharedFrame = std::shared_ptr<const Bytes>;
-
-// An Ed25519 key pair. Peers pin the public key; no certificate authority takes part.
-struct TlsIdentity {
-  FixedBytes<32> seed{};
-  TlsPublicKey public_key{};
-};
-TlsIdentity make_tls_identity(const FixedBytes<32>& seed);
 
 struct ConnectionLimits {
   // A longer incoming frame closes the connection with CloseReason::frame_too_large.
@@ -75,8 +68,8 @@ class Connection {
   // Sends what is queued, for a bounded time, and closes. No handler is called afterwards.
   virtual void close() = 0;
 
-  // Empty for an accepted connection whose listener does not ask for client keys.
-  virtual const std::optional<TlsPublicKey>& get_peer_key() const = 0;
+  // Empty for an accepted connection whose listener does not ask for client certificates.
+  virtual const std::optional<TlsCertificate>& get_peer_certificate() const = 0;
   virtual const ChannelBinding& get_channel_binding() const = 0;
   virtual const Address& get_remote_address() const = 0;
 };
@@ -84,9 +77,11 @@ using ConnectionPtr = std::shared_ptr<Connection>;
 
 struct ListenOptions {
   Address address;
-  TlsIdentity identity;
-  // If set, every client must prove a key, and the handshake fails unless this returns true for it.
-  std::function<bool(const TlsPublicKey& client_key)> is_client_key_allowed;
+  // Called on the listener's loop.
+  IdentitySource get_identity;
+  // If set, every client must show a certificate that passes. It is called on the listener's loop, in the same task as
+  // the accept handler.
+  CertificateCheck check_client;
   ConnectionLimits limits;
   // Connections past this count, handshakes included, are closed at once.
   size_t max_connection_count = 65'536;
@@ -106,11 +101,10 @@ class Listener {
 
 struct ConnectOptions {
   Address address;
-  // The handshake fails unless the server proves this key. With std::nullopt any key is accepted, which is only for
-  // fetching data that the caller verifies by other means.
-  std::optional<TlsPublicKey> server_key = TlsPublicKey{};
-  // Needed if the server asks for client keys. In TLS 1.3 a client learns that its key was refused only after its own
-  // side of the handshake, so that refusal arrives through on_close.
+  // The handshake fails unless the server's certificate passes. It is called on any thread.
+  CertificateCheck check_server = make_pinned_key_check({});
+  // Needed if the server asks for client certificates. In TLS 1.3 a client learns that its own was refused only after
+  // its side of the handshake, so that refusal arrives through on_close.
   std::optional<TlsIdentity> identity;
   ConnectionLimits limits;
   // Covers name resolution, the TCP connection and the handshake.

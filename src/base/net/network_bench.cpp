@@ -20,10 +20,11 @@ struct Loopback {
   std::vector<ConnectionPtr> accepted;
   std::vector<ConnectionPtr> connected;
   std::function<void(Connection&, ByteView)> on_server_frame;
-  std::unique_ptr<Listener> listener = server_loop.get_network()
-                                           .listen({.address = {"127.0.0.1", 0}, .identity = identity},
-                                                   [this](ConnectionPtr connection) { accept(std::move(connection)); })
-                                           .value();
+  std::unique_ptr<Listener> listener =
+      server_loop.get_network()
+          .listen({.address = {"127.0.0.1", 0}, .get_identity = make_constant_source(identity)},
+                  [this](ConnectionPtr connection) { accept(std::move(connection)); })
+          .value();
 
   ~Loopback() { runtime.stop(); }
 
@@ -36,7 +37,7 @@ struct Loopback {
     std::latch unfinished(count);
     client_loop.post([&] {
       for (ptrdiff_t index = 0; index < count; ++index) {
-        client_loop.get_network().connect({listener->get_address(), identity.public_key}, [&](auto connection) {
+        client_loop.get_network().connect({listener->get_address(), accept_any_certificate}, [&](auto connection) {
           connected.push_back(connection.value());
           unfinished.count_down();
         });

@@ -5,6 +5,7 @@
 #include <random>
 
 #include "net/asio_helpers.hpp"
+#include "net/endorsement.hpp"
 #include "net/system_runtime.hpp"
 
 namespace tuvalo::net {
@@ -96,8 +97,10 @@ class NetworkTest : public testing::Test {
   SystemRuntime runtime;
   Loop& loop = runtime.create_loop("test", Priority::latency_critical);
   asio::io_context plain_context;
-  ListenOptions listen_options{.address = {"127.0.0.1", 0}, .identity = server_identity, .handshake_timeout = 60s};
-  ConnectOptions connect_options{.server_key = server_identity.public_key, .timeout = 60s};
+  ListenOptions listen_options{
+      .address = {"127.0.0.1", 0}, .get_identity = make_constant_source(server_identity), .handshake_timeout = 60s};
+  ConnectOptions connect_options{.check_server = make_pinned_key_check(server_identity.certificate.public_key),
+                                 .timeout = 60s};
   bool is_server_reading = true;
   std::unique_ptr<Listener> listener;
   Endpoint server;
@@ -154,25 +157,51 @@ TEST_F(NetworkTest, DeliversFramesOfEverySizeInOrder) {
 }
 
 TEST_F(NetworkTest, BothEndsLearnKeysAndShareChannelBinding) {
-  listen_options.is_client_key_allowed = [](const TlsPublicKey& key) { return key == client_identity.public_key; };
+  listen_options.check_client = make_pinned_key_check(client_identity.certificate.public_key);
   connect_options.identity = client_identity;
   connect_pair();
-  EXPECT_EQ(server.connection->get_peer_key(), client_identity.public_key);
-  EXPECT_EQ(client.connection->get_peer_key(), server_identity.public_key);
+  EXPECT_EQ(server.connection->get_peer_certificate(), client_identity.certificate);
+  EXPECT_EQ(client.connection->get_peer_certificate(), server_identity.certificate);
   EXPECT_EQ(client.connection->get_channel_binding(), server.connection->get_channel_binding());
   EXPECT_NE(client.connection->get_channel_binding(), connect().value()->get_channel_binding());
 }
 
 TEST_F(NetworkTest, RefusesServerWithAnotherKey) {
   start_listener();
-  connect_options.server_key = client_identity.public_key;
+  connect_options.check_server = make_pinned_key_check(client_identity.certificate.public_key);
   EXPECT_THAT(connect().error().message, HasSubstr("not the pinned key"));
-  connect_options.server_key = std::nullopt;
-  EXPECT_EQ(connect().value()->get_peer_key(), server_identity.public_key);
+  connect_options.check_server = accept_any_certificate;
+  EXPECT_EQ(connect().value()->get_peer_certificate(), server_identity.certificate);
+}
+
+TEST_F(NetworkTest, BothEndsReceiveTheLongestEndorsement) {
+  const std::vector keys(Endorsement::max_signer_count, crypto::SigningKey::from_seed({1}));
+  IdentityIssuer issuer(runtime.get_clock(), crypto::get_system_random(), {}, keys);
+  const TlsIdentity identity = issuer.get_identity();
+  listen_options.get_identity = make_constant_source(identity);
+  connect_options.identity = identity;
+  listen_options.check_client = connect_options.check_server = make_endorsement_check({}, keys[0].get_public_key(), 0);
+  connect_pair();
+  EXPECT_EQ(server.connection->get_peer_certificate(), identity.certificate);
+  EXPECT_EQ(client.connection->get_peer_certificate(), identity.certificate);
+}
+
+TEST_F(NetworkTest, ARenewedIdentityServesNewConnectionsAndClosesNone) {
+  const auto identity = std::make_shared<TlsIdentity>(server_identity);
+  listen_options.get_identity = [identity] { return *identity; };
+  connect_pair();
+  const ConnectionPtr first_connection = run_on_loop([&] { return server.connection; });
+  run_on_loop([&] { *identity = client_identity; });
+  connect_options.check_server = accept_any_certificate;
+  const ConnectionPtr second_connection = connect().value();
+  EXPECT_EQ(second_connection->get_peer_certificate(), client_identity.certificate);
+  run_on_loop([&] { first_connection->send(Bytes(1)); });
+  EXPECT_TRUE(wait_until([&] { return client.frames.size() == 1; }));
+  runtime.stop();
 }
 
 TEST_F(NetworkTest, TellsClientThatItsKeyIsNotAllowed) {
-  listen_options.is_client_key_allowed = [](const TlsPublicKey&) { return false; };
+  listen_options.check_client = [](const TlsCertificate&) -> Result<> { return make_error("the key is not allowed"); };
   connect_options.identity = client_identity;
   start_listener();
   start_client();
@@ -182,7 +211,7 @@ TEST_F(NetworkTest, TellsClientThatItsKeyIsNotAllowed) {
 }
 
 TEST_F(NetworkTest, RefusesClientWithoutRequiredKey) {
-  listen_options.is_client_key_allowed = [](const TlsPublicKey&) { return true; };
+  listen_options.check_client = accept_any_certificate;
   start_listener();
   start_client();
   ASSERT_TRUE(wait_until([&] { return client.close_cause.has_value(); }));

@@ -76,7 +76,9 @@ class ShardedLoop::ShardedConnection final : public Connection {
     if (!std::exchange(state_->is_closed, true)) operate(&Connection::close);
   }
 
-  const std::optional<TlsPublicKey>& get_peer_key() const override { return state_->inner->get_peer_key(); }
+  const std::optional<TlsCertificate>& get_peer_certificate() const override {
+    return state_->inner->get_peer_certificate();
+  }
   const ChannelBinding& get_channel_binding() const override { return state_->inner->get_channel_binding(); }
   const Address& get_remote_address() const override { return state_->inner->get_remote_address(); }
 

@@ -24,13 +24,15 @@ class ShardedLoopTest : public testing::Test {
       for (const ConnectionPtr& each : accepted) each->start({on_frame, [](const CloseCause&) {}});
     };
     listener =
-        loop.get_network().listen({.address = {"127.0.0.1"}, .identity = make_tls_identity({1})}, on_accept).value();
+        loop.get_network()
+            .listen({.address = {"127.0.0.1"}, .get_identity = make_constant_source(make_tls_identity({1}))}, on_accept)
+            .value();
   }
 
   void connect_clients(const std::function<void(uint8_t, Connection&)>& on_connect) {
     for (uint8_t index = 0; index < client_count; ++index) {
       client_loop.post([=, this] {
-        client_loop.get_network().connect({.address = listener->get_address(), .server_key = std::nullopt},
+        client_loop.get_network().connect({.address = listener->get_address(), .check_server = accept_any_certificate},
                                           [=, this](Result<ConnectionPtr> result) {
                                             on_connect(index, *clients.emplace_back(std::move(result).value()));
                                           });

@@ -16,7 +16,7 @@ TcpConnection::TcpConnection(EventLoop& loop, TransferBuffers& buffers, SecureSo
       buffers_(buffers),
       link_(std::move(secure_socket)),
       limits_(limits),
-      peer_key_(link_.session->get_peer_key()),
+      peer_certificate_(link_.session->get_peer_certificate()),
       channel_binding_(link_.session->export_channel_binding()) {}
 
 ConnectionPtr TcpConnection::create_handle() {

@@ -55,7 +55,7 @@ class TcpConnection final
   void pause_reading() override { is_paused_ = true; }
   void resume_reading() override;
   void close() override;
-  const std::optional<TlsPublicKey>& get_peer_key() const override { return peer_key_; }
+  const std::optional<TlsCertificate>& get_peer_certificate() const override { return peer_certificate_; }
   const ChannelBinding& get_channel_binding() const override { return channel_binding_; }
   const Address& get_remote_address() const override { return link_.remote_address; }
 
@@ -97,7 +97,7 @@ class TcpConnection final
   TransferBuffers& buffers_;
   SecureSocket link_;
   ConnectionLimits limits_;
-  std::optional<TlsPublicKey> peer_key_;
+  std::optional<TlsCertificate> peer_certificate_;
   ChannelBinding channel_binding_;
   // Shared, so that a handler that closes the connection is not destroyed while it runs.
   std::shared_ptr<const ConnectionHandlers> handlers_;

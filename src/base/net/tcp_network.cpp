@@ -8,15 +8,14 @@
 
 namespace tuvalo::net {
 
+// One loop may dial without an identity, with that for peers and with that for verifiers.
+constexpr size_t max_client_context_count = 3;
+
 class TcpNetwork::Acceptor : public std::enable_shared_from_this<Acceptor> {
  public:
   // `options.address` is the address that `socket` listens on.
   Acceptor(TcpNetwork& network, Socket socket, ListenOptions options, AcceptHandler on_accept)
-      : network_(network),
-        socket_(std::move(socket)),
-        options_(std::move(options)),
-        on_accept_(std::move(on_accept)),
-        context_(TlsContext::make_server(options_.identity, options_.is_client_key_allowed != nullptr)) {}
+      : network_(network), socket_(std::move(socket)), options_(std::move(options)), on_accept_(std::move(on_accept)) {}
 
   const Address& get_address() const { return options_.address; }
 
@@ -42,6 +41,15 @@ class TcpNetwork::Acceptor : public std::enable_shared_from_this<Acceptor> {
   }
 
  private:
+  const TlsContext& get_context() {
+    const TlsIdentity identity = options_.get_identity();
+    if (!context_ || identity.certificate != certificate_) {
+      context_ = TlsContext::make_server(identity, options_.check_client != nullptr);
+      certificate_ = identity.certificate;
+    }
+    return *context_;
+  }
+
   std::shared_ptr<Handshake> find_oldest_handshake() {
     for (; !handshakes_.empty(); handshakes_.pop_front()) {
       if (auto handshake = handshakes_.front().lock(); handshake && handshake->is_pending()) return handshake;
@@ -64,17 +72,16 @@ class TcpNetwork::Acceptor : public std::enable_shared_from_this<Acceptor> {
       self->admit_connection(*self->network_.add_connection(std::move(*secure_socket), self->options_.limits));
     };
     const auto handshake =
-        std::make_shared<Handshake>(network_.loop_, network_.handshake_queue_, context_, std::move(on_finish));
+        std::make_shared<Handshake>(network_.loop_, network_.handshake_queue_, get_context(), std::move(on_finish));
     handshakes_.push_back(handshake);
     handshake->start_as_server(std::move(socket), std::move(remote_address), slots_, options_.handshake_timeout);
   }
 
   void admit_connection(TcpConnection& connection) {
-    const std::optional<TlsPublicKey>& key = connection.get_peer_key();
-    if (!options_.is_client_key_allowed || options_.is_client_key_allowed(*key)) {
-      return on_accept_(connection.create_handle());
-    }
-    const std::string cause = fmt::format("the TLS key {} is not allowed", to_hex(*key));
+    const Result<> verdict =
+        options_.check_client ? options_.check_client(*connection.get_peer_certificate()) : Result<>();
+    if (verdict) return on_accept_(connection.create_handle());
+    const std::string& cause = verdict.error().message;
     log_refusal(fmt::format("cannot accept {}: {}", to_string(connection.get_remote_address()), cause));
     connection.close_with_cause(cause);
   }
@@ -91,7 +98,8 @@ class TcpNetwork::Acceptor : public std::enable_shared_from_this<Acceptor> {
   Socket socket_;
   ListenOptions options_;
   AcceptHandler on_accept_;
-  TlsContext context_;
+  std::optional<TlsContext> context_;
+  TlsCertificate certificate_;                              // of `context_`
   std::deque<std::weak_ptr<Handshake>> handshakes_;         // In the order accepted.
   std::shared_ptr<void> slots_ = std::make_shared<char>();  // Every open socket holds one copy.
   std::chrono::steady_clock::time_point next_log_time_;
@@ -154,9 +162,13 @@ std::shared_ptr<TcpConnection> TcpNetwork::add_connection(SecureSocket socket, c
 }
 
 const TlsContext& TcpNetwork::get_client_context(const std::optional<TlsIdentity>& identity) {
-  const auto key = identity ? std::optional(identity->public_key) : std::nullopt;
-  if (!client_contexts_.contains(key)) client_contexts_.emplace(key, TlsContext::make_client(identity));
-  return client_contexts_.at(key);
+  const auto certificate = identity ? std::optional(identity->certificate) : std::nullopt;
+  if (!client_contexts_.contains(certificate)) {
+    // A context holds its secret key, so that of a renewed identity is released.
+    if (client_contexts_.size() >= max_client_context_count) client_contexts_.clear();
+    client_contexts_.emplace(certificate, TlsContext::make_client(identity));
+  }
+  return client_contexts_.at(certificate);
 }
 
 }  // namespace tuvalo::net

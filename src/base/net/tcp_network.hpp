@@ -31,7 +31,7 @@ class TcpNetwork final : public Network {
   HandshakeQueue handshake_queue_;
   Resolver& resolver_;
   TransferBuffers buffers_;
-  std::map<std::optional<TlsPublicKey>, TlsContext> client_contexts_;
+  std::map<std::optional<TlsCertificate>, TlsContext> client_contexts_;
   boost::intrusive::list<TcpConnection, boost::intrusive::constant_time_size<false>> connections_;
 };
 

@@ -2,6 +2,7 @@
 
 #include <openssl/err.h>
 #include <openssl/ssl.h>
+#include <openssl/x509v3.h>
 
 #include <utility>
 
@@ -12,6 +13,10 @@ namespace {
 
 using KeyPointer = std::unique_ptr<EVP_PKEY, decltype(&EVP_PKEY_free)>;
 using CertificatePointer = std::unique_ptr<X509, decltype(&X509_free)>;
+using NamesPointer = std::unique_ptr<GENERAL_NAMES, decltype(&GENERAL_NAMES_free)>;
+
+// An endorsement travels in hexadecimal as the subject's alternative name, which every TLS library can read.
+constexpr std::string_view endorsement_uri_prefix = "tuvalo:";
 
 KeyPointer make_private_key(const FixedBytes<32>& seed) {
   KeyPointer key(EVP_PKEY_new_raw_private_key(EVP_PKEY_ED25519, nullptr, seed.data(), seed.size()), EVP_PKEY_free);
@@ -29,9 +34,31 @@ std::optional<TlsPublicKey> get_public_key(const EVP_PKEY* key) {
   return public_key;
 }
 
-// The certificate only carries the key: peers check neither its name nor its dates.
-CertificatePointer make_certificate(EVP_PKEY* key) {
+void add_endorsement(X509* certificate, const Bytes& endorsement) {
+  const std::string name = fmt::format("URI:{}{}", endorsement_uri_prefix, to_hex(endorsement));
+  X509_EXTENSION* extension = X509V3_EXT_conf_nid(nullptr, nullptr, NID_subject_alt_name, name.c_str());
+  TUVALO_ASSERT(extension != nullptr && X509_set_version(certificate, X509_VERSION_3) == 1 &&
+                X509_add_ext(certificate, extension, -1) == 1);
+  X509_EXTENSION_free(extension);
+}
+
+// Empty unless the first alternative name is an endorsement.
+Bytes find_endorsement(const X509* certificate) {
+  const NamesPointer names(
+      static_cast<GENERAL_NAMES*>(X509_get_ext_d2i(certificate, NID_subject_alt_name, nullptr, nullptr)),
+      GENERAL_NAMES_free);
+  const GENERAL_NAME* name = sk_GENERAL_NAME_value(names.get(), 0);
+  if (name == nullptr || name->type != GEN_URI) return {};
+  const ASN1_STRING* uri = name->d.uniformResourceIdentifier;
+  const std::string_view text = to_text(ByteView(ASN1_STRING_get0_data(uri), ASN1_STRING_length(uri)));
+  if (!text.starts_with(endorsement_uri_prefix)) return {};
+  return parse_hex(text.substr(endorsement_uri_prefix.size())).value_or(Bytes());
+}
+
+// The certificate only carries the key and its endorsement: peers check neither its name nor its dates.
+CertificatePointer make_certificate(EVP_PKEY* key, const Bytes& endorsement) {
   CertificatePointer certificate(X509_new(), X509_free);
+  if (!endorsement.empty()) add_endorsement(certificate.get(), endorsement);
   X509_NAME* name = X509_get_subject_name(certificate.get());
   TUVALO_ASSERT(X509_NAME_add_entry_by_txt(name, "CN", MBSTRING_ASC, to_bytes("tuvalo").data(), -1, -1, 0) == 1 &&
                 X509_set_issuer_name(certificate.get(), name) == 1 &&
@@ -51,7 +78,7 @@ std::string take_error_text() {
 }  // namespace
 
 TlsIdentity make_tls_identity(const FixedBytes<32>& seed) {
-  return {.seed = seed, .public_key = *get_public_key(make_private_key(seed).get())};
+  return {.seed = seed, .certificate = {*get_public_key(make_private_key(seed).get())}};
 }
 
 TlsContext::TlsContext(const std::optional<TlsIdentity>& identity) : context_(SSL_CTX_new(TLS_method()), SSL_CTX_free) {
@@ -69,8 +96,9 @@ TlsContext::TlsContext(const std::optional<TlsIdentity>& identity) : context_(SS
   SSL_CTX_set_cert_verify_callback(context, TlsSession::verify_certificate, nullptr);
   if (!identity) return;
   const KeyPointer key = make_private_key(identity->seed);
-  TUVALO_ASSERT(SSL_CTX_use_certificate(context, make_certificate(key.get()).get()) == 1 &&
-                SSL_CTX_use_PrivateKey(context, key.get()) == 1);
+  TUVALO_ASSERT(
+      SSL_CTX_use_certificate(context, make_certificate(key.get(), identity->certificate.endorsement).get()) == 1 &&
+      SSL_CTX_use_PrivateKey(context, key.get()) == 1);
 }
 
 TlsContext TlsContext::make_server(const TlsIdentity& identity, bool is_client_key_required) {
@@ -87,8 +115,8 @@ TlsContext TlsContext::make_client(const std::optional<TlsIdentity>& identity) {
   return client;
 }
 
-TlsSession::TlsSession(const TlsContext& context, const std::optional<TlsPublicKey>& server_key)
-    : ssl_(SSL_new(context.context_.get())), server_key_(server_key) {
+TlsSession::TlsSession(const TlsContext& context, CertificateCheck check_peer)
+    : ssl_(SSL_new(context.context_.get())), check_peer_(std::move(check_peer)) {
   TUVALO_ASSERT(ssl_ != nullptr);
   SSL_set_app_data(ssl_, this);
   BIO* bio = create_bio(this);
@@ -112,13 +140,8 @@ Result<bool> TlsSession::continue_handshake(ByteView& input, Bytes& output) {
   if (status == 1) return true;
   if (SSL_get_error(ssl_, status) == SSL_ERROR_WANT_READ) return false;
   const std::string cause = take_error_text();
-  if (is_server_key_wrong_) return make_error("the server's TLS key is not the pinned key {}", to_hex(*server_key_));
+  TUVALO_TRY(peer_verdict_);
   return make_error("TLS handshake failed: {}", cause);
-}
-
-std::optional<TlsPublicKey> TlsSession::get_peer_key() const {
-  const X509* certificate = SSL_get0_peer_certificate(ssl_);
-  return certificate != nullptr ? get_public_key(X509_get0_pubkey(certificate)) : std::nullopt;
 }
 
 ChannelBinding TlsSession::export_channel_binding() const {
@@ -201,14 +224,16 @@ int TlsSession::write_output(BIO* bio, const char* data, size_t size, size_t* wr
   return 1;
 }
 
-// The handshake itself checks that the peer holds the certificate's private key. A server takes any Ed25519 key here,
-// and its listener decides about the key afterwards.
+// The handshake itself checks that the peer holds the certificate's private key.
 int TlsSession::verify_certificate(X509_STORE_CTX* store, void* /*unused*/) {
   const auto* ssl = static_cast<SSL*>(X509_STORE_CTX_get_ex_data(store, SSL_get_ex_data_X509_STORE_CTX_idx()));
   auto& session = *static_cast<TlsSession*>(SSL_get_app_data(ssl));
-  const std::optional<TlsPublicKey> key = get_public_key(X509_get0_pubkey(X509_STORE_CTX_get0_cert(store)));
-  session.is_server_key_wrong_ = session.server_key_ && key != session.server_key_;
-  if (key && !session.is_server_key_wrong_) return 1;
+  const X509* certificate = X509_STORE_CTX_get0_cert(store);
+  if (const std::optional<TlsPublicKey> key = get_public_key(X509_get0_pubkey(certificate))) {
+    session.peer_certificate_ = {*key, find_endorsement(certificate)};
+    session.peer_verdict_ = session.check_peer_(*session.peer_certificate_);
+    if (session.peer_verdict_) return 1;
+  }
   X509_STORE_CTX_set_error(store, X509_V_ERR_CERT_REJECTED);
   return 0;
 }

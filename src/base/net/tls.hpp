@@ -1,4 +1,4 @@
-// TLS 1.3 with pinned Ed25519 keys, as a transformation between byte buffers. It touches no socket, so the caller
+// TLS 1.3 with Ed25519 keys, as a transformation between byte buffers. It touches no socket, so the caller
 // chooses the size of each system call.
 #pragma once
 
@@ -29,8 +29,8 @@ class TlsContext {
 // One end of a connection. Any one thread may use it at a time.
 class TlsSession {
  public:
-  // With `server_key`, the peer must prove that key.
-  TlsSession(const TlsContext& context, const std::optional<TlsPublicKey>& server_key);
+  // The handshake fails unless the peer's certificate, if it shows one, passes `check_peer`.
+  TlsSession(const TlsContext& context, CertificateCheck check_peer);
   TlsSession(const TlsSession&) = delete;
   TlsSession& operator=(const TlsSession&) = delete;
   ~TlsSession();
@@ -40,7 +40,7 @@ class TlsSession {
   [[nodiscard]] Result<bool> continue_handshake(ByteView& input, Bytes& output);
 
   // The functions below require a complete handshake.
-  std::optional<TlsPublicKey> get_peer_key() const;
+  const std::optional<TlsCertificate>& get_peer_certificate() const { return peer_certificate_; }
   ChannelBinding export_channel_binding() const;
 
   // Consumes all of `input`, keeping a partial record for the next call. `plaintext` must have room for
@@ -62,8 +62,9 @@ class TlsSession {
   void begin_output(Bytes& output);
 
   SSL* ssl_;
-  std::optional<TlsPublicKey> server_key_;
-  bool is_server_key_wrong_ = false;
+  CertificateCheck check_peer_;
+  std::optional<TlsCertificate> peer_certificate_;
+  Result<> peer_verdict_;
   bool has_failed_ = false;  // OpenSSL forbids I/O and SSL_shutdown() after a fatal error.
   uint64_t key_record_count_ = 0;
   ByteView input_;

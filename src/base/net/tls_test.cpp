@@ -17,8 +17,8 @@ class TlsTest : public testing::Test {
     }
   }
 
-  TlsSession client{TlsContext::make_client(std::nullopt), std::nullopt};
-  TlsSession server{TlsContext::make_server(make_tls_identity({1}), false), std::nullopt};
+  TlsSession client{TlsContext::make_client(std::nullopt), accept_any_certificate};
+  TlsSession server{TlsContext::make_server(make_tls_identity({1}), false), accept_any_certificate};
   Bytes plaintext = Bytes(2 * TlsSession::max_record_bytes);
   std::optional<CloseCause> end;
 };
@@ -39,7 +39,7 @@ TEST_F(TlsTest, UpdatesKeyAtRecordLimit) {
 
 // A TlsSession never requests a key update, so the client is plain OpenSSL.
 TEST(TlsPeerTest, AnswersRequestedKeyUpdates) {
-  TlsSession server(TlsContext::make_server(make_tls_identity({1}), false), std::nullopt);
+  TlsSession server(TlsContext::make_server(make_tls_identity({1}), false), accept_any_certificate);
   const std::unique_ptr<SSL_CTX, decltype(&SSL_CTX_free)> context(SSL_CTX_new(TLS_client_method()), SSL_CTX_free);
   const std::unique_ptr<SSL, decltype(&SSL_free)> client(SSL_new(context.get()), SSL_free);
   ASSERT_EQ(SSL_set1_groups_list(client.get(), "X25519"), 1);

@@ -142,7 +142,7 @@ Result<SignedDescriptor> sign_descriptor(const DescriptorOptions& options) {
   const crypto::SigningKey operator_key =
       TUVALO_TRY(read_signing_key(get_key_path(options.key_directory, KeyKind::staking), KeyKind::staking));
   const protocol::ValidatorDescriptor descriptor{options.validator_name, keys.consensus_key.get_public_key(),
-                                                 keys.tls_identity.public_key, options.addresses};
+                                                 keys.tls_identity.certificate.public_key, options.addresses};
   TUVALO_TRY(protocol::validate_descriptor(descriptor));
   TUVALO_TRY(validate_addresses(descriptor));
   if (options.stake == protocol::Stake{}) return make_error("the stake must be positive");

@@ -12,7 +12,7 @@ using launch::Path;
 
 Result<> print_public_key(const Path& path, KeyKind kind) {
   if (kind == KeyKind::storage) return {};
-  const FixedBytes<32> key = kind == KeyKind::tls ? TUVALO_TRY(launch::read_tls_identity(path)).public_key
+  const FixedBytes<32> key = kind == KeyKind::tls ? TUVALO_TRY(launch::read_tls_identity(path)).certificate.public_key
                                                   : TUVALO_TRY(launch::read_signing_key(path, kind)).get_public_key();
   std::cout << fmt::format("{}_key = \"{}\"\n", kind == KeyKind::staking ? "operator" : get_name(kind), to_hex(key));
   return {};

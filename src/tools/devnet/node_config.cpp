@@ -75,10 +75,10 @@ Result<> write_configs(const Devnet& devnet, const std::vector<net::Address>& ad
       const Path key_path = launch::get_key_path(devnet.get_key_directory(node), launch::KeyKind::tls);
       texts[validator_index] +=
           fmt::format("\n[[verifiers]]\naddress = \"{}\"\ntls_key = \"{}\"\n", net::to_string(address),
-                      to_hex(TUVALO_TRY(launch::read_tls_identity(key_path)).public_key));
+                      to_hex(TUVALO_TRY(launch::read_tls_identity(key_path)).certificate.public_key));
       texts.push_back(fmt::format(
-          "listen = \"{}\"\ntls_key_file = \"keys/tls.key\"\n\n[[validators]]\ntls_key = \"{}\"\n",
-          net::to_string(listen_address), to_hex(devnet.genesis.validators[validator_index].descriptor.tls_key)));
+          "listen = \"{}\"\ntls_key_file = \"keys/tls.key\"\n\n[[validators]]\nconsensus_key = \"{}\"\n",
+          net::to_string(listen_address), to_hex(devnet.genesis.validators[validator_index].descriptor.consensus_key)));
     }
   }
   for (size_t index = 0; index < texts.size(); ++index) {

@@ -43,7 +43,6 @@ void visit_optional_fields(auto& status, const auto& visit) {
   visit("is_clock_synchronized", status.is_clock_synchronized);
   visit("is_quorum_reachable", status.is_quorum_reachable);
   visit("is_deposit_queue_lost", status.is_deposit_queue_lost);
-  visit("is_tls_key_retired", status.is_tls_key_retired);
 }
 
 NodeStatus read_node_status(const json::value& reply) {
@@ -191,7 +190,6 @@ std::vector<std::string> NodeStatus::list_problems() const {
   if (!is_clock_synchronized) problems.push_back(fmt::format("clock offset {:+} ms", clock_offset_ms));
   if (missing_history_blocks > 0) problems.push_back(fmt::format("lacks {} blocks of history", missing_history_blocks));
   if (is_deposit_queue_lost) problems.emplace_back("lost its deposit queue");
-  if (is_tls_key_retired) problems.emplace_back("traders refuse its TLS key: replace tls.key and restart");
   if (is_backfilling) problems.emplace_back("fetching history");
   return problems;
 }

@@ -28,7 +28,6 @@ struct NodeStatus {
   bool is_clock_synchronized = true;
   bool is_quorum_reachable = true;
   bool is_deposit_queue_lost = false;
-  bool is_tls_key_retired = false;
 
   // What is wrong besides `state` and `is_voting`.
   std::vector<std::string> list_problems() const;

@@ -52,6 +52,7 @@ Result<> ChainVerifier::add_epoch_proof(const protocol::EpochProof& proof) {
   if (committees_.back() != latest) return {};
   end_heights_.back() = proof.certificate.header.height + max_epoch_end_blocks;
   committees_.push_back(std::move(committee));
+  epoch_time_ms_ = proof.certificate.header.time_ms;
   end_heights_.emplace_back(UINT64_MAX);
   end_earlier_epochs(proof.certificate.header);
   return {};

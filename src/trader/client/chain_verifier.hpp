@@ -2,6 +2,7 @@
 // It checks validators' signatures and remembers the valid ones, so the clients of a process should share one.
 #pragma once
 
+#include <atomic>
 #include <mutex>
 
 #include "protocol/client_messages.hpp"
@@ -21,6 +22,8 @@ class ChainVerifier {
   std::shared_ptr<const protocol::Genesis> get_genesis() const;
   protocol::CommitteePtr get_latest_committee() const;
   protocol::CommitteePtr find_committee(protocol::Epoch epoch) const;
+  // The block time in the newest epoch proof, or 0.
+  uint64_t get_epoch_time_ms() const { return epoch_time_ms_; }
 
   [[nodiscard]] Result<> add_genesis(std::shared_ptr<const protocol::Genesis> genesis);
   // A proof of a known epoch is ignored.
@@ -45,6 +48,7 @@ class ChainVerifier {
   std::shared_ptr<const protocol::Genesis> genesis_;
   std::vector<protocol::CommitteePtr> committees_;  // By epoch.
   std::vector<protocol::Height> end_heights_;       // By epoch: a height that all its results lie below.
+  std::atomic<uint64_t> epoch_time_ms_ = 0;
   protocol::VerifiedCache verified_{8192};
 };
 

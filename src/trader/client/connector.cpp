@@ -16,7 +16,7 @@ constexpr Duration first_choice_hedge_delay = 1s;
 // A connection that lasted this long was no failed attempt.
 constexpr Duration stable_connection_age = 1s;
 constexpr size_t immediate_retry_count = 8;
-// After this many failures in a row, a client that was connected doubts its pinned TLS keys.
+// After this many failures in a row, a client that was connected doubts the consensus keys that it knows.
 constexpr size_t stale_key_failure_count = 64;
 constexpr Duration retry_delay_step = 5ms;
 constexpr Duration max_retry_delay = 100ms;
@@ -67,7 +67,7 @@ void Connector::poll(bool is_urgent, Duration connect_timeout) {
 }
 
 // Seeds follow the validators, for a client whose validator set is too old to reach anyone. A validator whose
-// handshake failed serves as a seed too, because its TLS key may have changed.
+// handshake failed serves as a seed too, because its consensus key may have changed.
 void Connector::open_next_attempt(Duration connect_timeout) {
   const std::vector<protocol::ValidatorInfo> validators = get_ranked_validators();
   // A seed's status ends every attempt, so it must not overtake one that is past its handshake.

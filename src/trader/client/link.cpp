@@ -2,6 +2,7 @@
 
 #include "client/signing_batch.hpp"
 
+#include "net/endorsement.hpp"
 #include "protocol/supported_version.hpp"
 
 namespace tuvalo::client {
@@ -45,14 +46,18 @@ LinkPtr Link::open(Context& context, LinkListener& listener, const protocol::Val
   auto link = std::make_shared<Link>(context, listener);
   link->name_ = fmt::format("validator {} at {}", validator.index, sanitize_text(validator.addresses.client));
   link->validator_ = validator.index;
-  link->connect(net::parse_address(validator.addresses.client), validator.tls_key, is_subscribed, timeout);
+  const ChainVerifier& verifier = context.get_verifier();
+  const uint64_t time_ms = net::compute_check_time_ms(context.environment.clock, verifier.get_epoch_time_ms());
+  link->connect(net::parse_address(validator.addresses.client),
+                net::make_endorsement_check(verifier.get_chain_id(), validator.consensus_key, time_ms), is_subscribed,
+                timeout);
   return link;
 }
 
 LinkPtr Link::open_seed(Context& context, LinkListener& listener, const net::Address& address, Duration timeout) {
   auto link = std::make_shared<Link>(context, listener);
   link->name_ = "seed " + net::to_string(address);
-  link->connect(address, std::nullopt, false, timeout);
+  link->connect(address, net::accept_any_certificate, false, timeout);
   return link;
 }
 
@@ -60,7 +65,7 @@ Link::~Link() {
   if (connection_) connection_->close();
 }
 
-void Link::connect(const Result<net::Address>& address, const std::optional<net::TlsPublicKey>& key, bool is_subscribed,
+void Link::connect(const Result<net::Address>& address, const net::CertificateCheck& check_server, bool is_subscribed,
                    Duration timeout) {
   net::Loop& loop = context_.environment.loop;
   if (!address) {
@@ -73,7 +78,7 @@ void Link::connect(const Result<net::Address>& address, const std::optional<net:
                   }));
   // The handshake ends just after the timer above, so that neither end computes one that nobody awaits.
   loop.get_network().connect(
-      {.address = *address, .server_key = key, .limits = connection_limits, .timeout = timeout + 1ms},
+      {.address = *address, .check_server = check_server, .limits = connection_limits, .timeout = timeout + 1ms},
       bind_weakly([is_subscribed](Link& link, Result<net::ConnectionPtr> connection) {
         if (!connection) return link.fail(connection.error().message);
         link.start(std::move(*connection), is_subscribed);

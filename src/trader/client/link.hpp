@@ -84,7 +84,7 @@ class Link : public std::enable_shared_from_this<Link> {
     bool has_timed_out = false;
   };
 
-  void connect(const Result<net::Address>& address, const std::optional<net::TlsPublicKey>& key, bool is_subscribed,
+  void connect(const Result<net::Address>& address, const net::CertificateCheck& check_server, bool is_subscribed,
                Duration timeout);
   void start(net::ConnectionPtr connection, bool is_subscribed);
   Result<> handle_frame(ByteView frame);

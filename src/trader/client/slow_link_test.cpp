@@ -21,7 +21,9 @@ struct ReceivingConnection final : net::Connection {
   void pause_reading() override { inner->pause_reading(); }
   void resume_reading() override { inner->resume_reading(); }
   void close() override { inner->close(); }
-  const std::optional<net::TlsPublicKey>& get_peer_key() const override { return inner->get_peer_key(); }
+  const std::optional<net::TlsCertificate>& get_peer_certificate() const override {
+    return inner->get_peer_certificate();
+  }
   const net::ChannelBinding& get_channel_binding() const override { return inner->get_channel_binding(); }
   const net::Address& get_remote_address() const override { return inner->get_remote_address(); }
 

@@ -145,6 +145,7 @@ class ScriptedChain : public protocol::TestChain {
 
   VirtualLoop loop;
   LoginPool login_pool;
+  std::deque<net::IdentityIssuer> issuers;
   std::deque<Validator> validators;
 
   bool is_halted = false;
@@ -176,14 +177,11 @@ class ScriptedChain : public protocol::TestChain {
     key_ring_ = execution::KeyRing(chain_id);
     for (size_t index = 0; index < validator_count; ++index) {
       options.address = {"127.0.0.1", get_port(index)};
-      options.identity.public_key = genesis.validators[index].descriptor.tls_key;
+      const std::vector keys{validator_keys[index], make_next_consensus_key(index)};
+      crypto::SeededRandom random(index);
       Validator& validator = validators.emplace_back(*this, index);
-      validator.ingress = start_ingress(options, {loop.validator_loop,
-                                                  loop,
-                                                  login_pool,
-                                                  validator,
-                                                  shared_genesis,
-                                                  {validator_keys[index], make_next_consensus_key(index)}})
+      validator.ingress = start_ingress(options, {loop.validator_loop, loop, login_pool, validator, shared_genesis,
+                                                  keys, issuers.emplace_back(loop, random, chain_id, keys)})
                               .value();
       validator.ingress->load_collateral({}, get_funded_test_accounts());
     }

@@ -11,6 +11,7 @@
 #include "ingress/chain_status.hpp"
 #include "ingress/leader_view.hpp"
 #include "ingress/options.hpp"
+#include "net/endorsement.hpp"
 #include "net/runtime.hpp"
 #include "promises/promise_signer.hpp"
 #include "promises/stream_gaps.hpp"
@@ -26,6 +27,7 @@ struct Environment {
   std::shared_ptr<const protocol::Genesis> genesis;
   // A drop statement is signed with the one that its epoch names.
   std::vector<crypto::SigningKey> consensus_keys;
+  net::IdentityIssuer& issuer;
 };
 
 struct Statistics {

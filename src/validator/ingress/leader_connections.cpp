@@ -15,7 +15,7 @@ void LeaderConnections::connect_to_leaders(Instant now, const LeaderView& view) 
   std::erase_if(peers_, [&](const auto& entry) {
     const Peer& peer = *entry.second;
     const protocol::ValidatorInfo* member = view.committee->find_validator(peer.index);
-    if (member == nullptr || member->tls_key != peer.tls_key || peer.login_key != view.key.get_public_key())
+    if (member == nullptr || member->consensus_key != peer.consensus_key || peer.login_key != view.key.get_public_key())
       return true;
     return !peer.is_logged_in && now - peer.start_time >= (peer.has_failed ? reconnect_interval : connect_timeout);
   });
@@ -25,16 +25,19 @@ void LeaderConnections::connect_to_leaders(Instant now, const LeaderView& view) 
     const auto address = net::parse_address(leader.addresses.client);
     if (!address) continue;
     const std::weak_ptr weak_peer = peers_[slot.leader] =
-        std::make_shared<Peer>(Peer{slot.leader, leader.tls_key, view.key.get_public_key(), now});
-    loop_.get_network().connect(
-        {.address = *address, .server_key = leader.tls_key, .limits = connection_limits, .timeout = connect_timeout},
-        [this, weak_peer, view](Result<net::ConnectionPtr> connection) {
-          const auto peer = weak_peer.lock();
-          if (!peer) return;
-          if (!connection) return fail(*peer);
-          peer->connection = std::move(*connection);
-          start(*peer, view);
-        });
+        std::make_shared<Peer>(Peer{slot.leader, leader.consensus_key, view.key.get_public_key(), now});
+    loop_.get_network().connect({.address = *address,
+                                 .check_server = net::make_endorsement_check(issuer_.get_scope(), leader.consensus_key,
+                                                                             issuer_.get_check_time_ms()),
+                                 .limits = connection_limits,
+                                 .timeout = connect_timeout},
+                                [this, weak_peer, view](Result<net::ConnectionPtr> connection) {
+                                  const auto peer = weak_peer.lock();
+                                  if (!peer) return;
+                                  if (!connection) return fail(*peer);
+                                  peer->connection = std::move(*connection);
+                                  start(*peer, view);
+                                });
   }
 }
 

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "ingress/leader_view.hpp"
+#include "net/endorsement.hpp"
 #include "net/runtime.hpp"
 #include "protocol/client_messages.hpp"
 
@@ -16,7 +17,8 @@ class LeaderConnections {
   using MessageHandler =
       std::function<void(protocol::ValidatorIndex leader, const protocol::ValidatorMessage& message)>;
 
-  LeaderConnections(net::Loop& loop, MessageHandler on_message) : loop_(loop), on_message_(std::move(on_message)) {}
+  LeaderConnections(net::Loop& loop, const net::IdentityIssuer& issuer, MessageHandler on_message)
+      : loop_(loop), issuer_(issuer), on_message_(std::move(on_message)) {}
 
   // Connects to the view's leaders, and closes the connections to validators that have left its committee.
   void connect_to_leaders(Instant now, const LeaderView& view);
@@ -29,7 +31,7 @@ class LeaderConnections {
  private:
   struct Peer {
     protocol::ValidatorIndex index = 0;
-    net::TlsPublicKey tls_key{};
+    protocol::PublicKey consensus_key{};
     protocol::PublicKey login_key{};
     Instant start_time;
     net::ConnectionPtr connection;
@@ -42,6 +44,7 @@ class LeaderConnections {
   void fail(Peer& peer);
 
   net::Loop& loop_;
+  const net::IdentityIssuer& issuer_;
   MessageHandler on_message_;
   std::map<protocol::ValidatorIndex, std::shared_ptr<Peer>> peers_;
 };

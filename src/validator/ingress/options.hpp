@@ -8,7 +8,6 @@ namespace tuvalo::ingress {
 
 struct Options {
   net::Address address;
-  net::TlsIdentity identity;
   // A batch is sealed at once if the previous one is at least this old, and otherwise when it is.
   Duration batch_interval = 2ms;
   size_t max_connection_count = 65'536;

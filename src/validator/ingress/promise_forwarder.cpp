@@ -9,10 +9,11 @@ using protocol::ValidatorIndex;
 constexpr size_t promising_leader_count = 3;
 constexpr uint32_t unhedged_packet_interval_us = 5'000;
 
-PromiseForwarder::PromiseForwarder(net::Loop& loop, const Clock& clock, Handlers handlers)
+PromiseForwarder::PromiseForwarder(net::Loop& loop, const Clock& clock, const net::IdentityIssuer& issuer,
+                                   Handlers handlers)
     : clock_(clock),
       handlers_(std::move(handlers)),
-      connections_(loop, std::bind_front(&PromiseForwarder::on_message, this)),
+      connections_(loop, issuer, std::bind_front(&PromiseForwarder::on_message, this)),
       router_([this](ValidatorIndex leader) {
         return is_hedging_ ? is_reachable(leader) : leader == find_unhedged_leader();
       }) {}

@@ -20,7 +20,7 @@ class PromiseForwarder {
     std::function<void(SessionId session, protocol::Preconfirmation preconfirmation)> on_preconfirmed;
   };
 
-  PromiseForwarder(net::Loop& loop, const Clock& clock, Handlers handlers);
+  PromiseForwarder(net::Loop& loop, const Clock& clock, const net::IdentityIssuer& issuer, Handlers handlers);
 
   void set_view(const LeaderView& view, const protocol::LeaderSchedule& schedule);
   // Without hedging, each order goes only to the last leader that is promising. That one gets the order's batch before

@@ -18,8 +18,9 @@ struct RawTrader {
 
   RawTrader(ScriptedChain& test_chain, size_t index)
       : chain(test_chain), key(make_test_key(index)), account(get_account_id(key)), random(index) {
-    chain.loop.connect({.address = {"127.0.0.1", ScriptedChain::get_port(0)}, .server_key = std::nullopt},
-                       [this](Result<net::ConnectionPtr> opened) { connection = opened.value(); });
+    chain.loop.connect(
+        {.address = {"127.0.0.1", ScriptedChain::get_port(0)}, .check_server = net::accept_any_certificate},
+        [this](Result<net::ConnectionPtr> opened) { connection = opened.value(); });
     chain.loop.run_until([&] { return connection != nullptr; });
     connection->start({[this](ByteView frame) { received.push_back(decode<ValidatorMessage>(frame).value()); },
                        [](const net::CloseCause&) {}});

@@ -33,10 +33,11 @@ Server::Server(const Options& options, Environment environment)
 Result<> Server::listen() {
   // The listener has room for more, so that a new connection can displace one of a full pool.
   const size_t socket_count = options_.max_connection_count + compute_session_reserve(options_.max_connection_count);
-  net::ListenOptions listen_options{.address = options_.address,
-                                    .identity = options_.identity,
-                                    .limits = connection_limits,
-                                    .max_connection_count = socket_count};
+  net::ListenOptions listen_options{
+      .address = options_.address,
+      .get_identity = std::bind_front(&net::IdentityIssuer::get_identity, &environment_.issuer),
+      .limits = connection_limits,
+      .max_connection_count = socket_count};
   auto on_accept = [weak = weak_from_this()](net::ConnectionPtr connection) {
     if (const auto server = weak.lock()) server->accept(std::move(connection));
   };

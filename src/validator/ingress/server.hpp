@@ -213,7 +213,7 @@ class Server final : public Ingress, public std::enable_shared_from_this<Server>
   std::optional<LeaderView> leader_view_;
   std::set<SessionId> schedule_subscribers_;
   std::optional<SessionId> next_schedule_recipient_;
-  PromiseForwarder forwarder_{environment_.loop, environment_.clock, make_forwarder_handlers()};
+  PromiseForwarder forwarder_{environment_.loop, environment_.clock, environment_.issuer, make_forwarder_handlers()};
   Instant forward_deadline_ = Instant::max();
 
   RecentRevocations revocations_;

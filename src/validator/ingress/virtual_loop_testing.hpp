@@ -97,8 +97,8 @@ class VirtualLoop final : public net::Loop, public net::Network, public Clock {
       if (silent_ports.contains(port)) return post_after(options.timeout, [=] { on_connect(make_error("timeout")); });
       const auto found = servers_.find(port);
       if (found == servers_.end()) return on_connect(make_error("connection refused"));
-      const net::TlsPublicKey& key = found->second->options.identity.public_key;
-      if (options.server_key.value_or(key) != key) return on_connect(make_error("the server's key differs"));
+      const Result<> verdict = options.check_server(found->second->options.get_identity().certificate);
+      if (!verdict) return on_connect(tl::unexpected(verdict.error()));
       const net::ChannelBinding binding = crypto::hash_encoded("test/binding", ++connection_count_);
       const auto client = std::make_shared<Endpoint>(*this, options.address, binding, false);
       const auto server = std::make_shared<Endpoint>(*this, options.address, binding, true);
@@ -161,7 +161,7 @@ class VirtualLoop final : public net::Loop, public net::Network, public Clock {
     void close() override {
       if (!std::exchange(is_closed, true)) transmit(std::nullopt);
     }
-    const std::optional<net::TlsPublicKey>& get_peer_key() const override { return peer_key; }
+    const std::optional<net::TlsCertificate>& get_peer_certificate() const override { return peer_certificate; }
     const net::ChannelBinding& get_channel_binding() const override { return binding; }
     const net::Address& get_remote_address() const override { return address; }
 
@@ -196,7 +196,7 @@ class VirtualLoop final : public net::Loop, public net::Network, public Clock {
     size_t queued_bytes = 0;
     size_t max_queued_bytes = SIZE_MAX;
     bool is_closed = false;
-    std::optional<net::TlsPublicKey> peer_key;
+    std::optional<net::TlsCertificate> peer_certificate;
     std::weak_ptr<Endpoint> peer;
     net::ConnectionHandlers handlers;
     std::deque<std::optional<Bytes>> inbox;

@@ -166,15 +166,14 @@ void CheckDispatcher::on_reply(Worker& worker, const VerifyReply& reply) {
 
 void CheckDispatcher::log_connect_failure(Worker& worker, std::string_view cause) const {
   if (std::exchange(worker.is_failure_logged, true)) return;
-  spdlog::warn("cannot use verifier {}: {}. It must run, and list this validator's TLS key {} in [[validators]]",
-               to_string(worker.endpoint->address), cause, to_hex(identity_.public_key));
+  spdlog::warn("cannot use verifier {}: {}. It must run, and list this validator's consensus_key in [[validators]]",
+               to_string(worker.endpoint->address), cause);
 }
 
 void CheckDispatcher::connect(Worker& worker) {
   worker.is_connecting = true;
-  const net::TlsIdentity& identity =
-      worker.identity_index == 0 ? identity_ : worker.endpoint->earlier_identities[worker.identity_index - 1];
-  const net::ConnectOptions options{worker.endpoint->address, worker.endpoint->tls_key, identity, {}, 1s};
+  const net::ConnectOptions options{
+      worker.endpoint->address, net::make_pinned_key_check(worker.endpoint->tls_key), identity_, {}, 1s};
   loop_.get_network().connect(options, [this, &worker](Result<net::ConnectionPtr> connection) {
     worker.is_connecting = false;
     if (!connection) return log_connect_failure(worker, connection.error().message);
@@ -197,17 +196,12 @@ void CheckDispatcher::on_frame(Worker& worker, ByteView frame) {
   worker.thread_count = greeting->thread_count;
   worker.is_failure_logged = false;
   spdlog::info("verifier {} joined with {} threads", to_string(worker.endpoint->address), worker.thread_count);
-  if (worker.identity_index == 0) return;
-  spdlog::warn("verifier {} admitted an earlier TLS key of this validator; replace it with {} in its [[validators]]",
-               to_string(worker.endpoint->address), to_hex(identity_.public_key));
 }
 
 void CheckDispatcher::disconnect(Worker& worker, std::string_view cause) {
   if (worker.thread_count > 0) {
     spdlog::warn("dropped verifier {}: {}", to_string(worker.endpoint->address), cause);
-    worker.identity_index = 0;
-  } else if (++worker.identity_index > worker.endpoint->earlier_identities.size()) {
-    worker.identity_index = 0;
+  } else {
     log_connect_failure(worker, cause);
   }
   for (const auto& [request_id, request] : std::exchange(worker.requests, {})) {

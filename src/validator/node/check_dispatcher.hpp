@@ -12,8 +12,6 @@ namespace tuvalo::node {
 struct VerifierEndpoint {
   net::Address address;
   net::TlsPublicKey tls_key{};
-  // This validator's identities before its TLS key rotations, to try if the verifier refuses the current one.
-  std::vector<net::TlsIdentity> earlier_identities{};
 };
 
 // Apart from the constructor and the getters, it must be used on its loop.
@@ -53,7 +51,6 @@ class CheckDispatcher {
     std::optional<VerifierEndpoint> endpoint;
     net::ConnectionPtr connection;
     bool is_connecting = false;
-    size_t identity_index = 0;       // 0 is the current identity, and 1 the first of `earlier_identities`
     bool is_failure_logged = false;  // since it last joined
     size_t thread_count = 0;         // zero while disconnected
     double item_time_us = 0;

@@ -53,7 +53,9 @@ class CheckDispatcherTest : public testing::Test {
   }
 
   net::Address start_verifier() {
-    verifier = Verifier::start({{"127.0.0.1"}, verifier_identity, {identity.public_key}, 2}, verifier_runtime).value();
+    verifier =
+        Verifier::start({{"127.0.0.1"}, verifier_identity, {{consensus_key.get_public_key()}}, 2}, verifier_runtime)
+            .value();
     return verifier->get_address();
   }
 
@@ -66,7 +68,9 @@ class CheckDispatcherTest : public testing::Test {
       accepted->send(encode(VerifierGreeting{2}));
     };
     net::Loop& mock_loop = verifier_runtime.create_loop("mock", net::Priority::normal);
-    mock_listener = mock_loop.get_network().listen({{"127.0.0.1"}, verifier_identity}, on_accept).value();
+    mock_listener = mock_loop.get_network()
+                        .listen({{"127.0.0.1"}, net::make_constant_source(verifier_identity)}, on_accept)
+                        .value();
     return mock_listener->get_address();
   }
 
@@ -75,7 +79,7 @@ class CheckDispatcherTest : public testing::Test {
   }
 
   void connect_dispatcher(const net::Address& address) {
-    start_dispatcher({{address, verifier_identity.public_key}});
+    start_dispatcher({{address, verifier_identity.certificate.public_key}});
     const Instant deadline = runtime.get_clock().get_now() + timeout;
     while (dispatcher->get_connected_verifier_count() == 0) {
       if (runtime.get_clock().get_now() > deadline) throw std::runtime_error("the verifier did not connect");
@@ -102,8 +106,10 @@ class CheckDispatcherTest : public testing::Test {
   std::unique_ptr<net::Listener> mock_listener;
   net::ConnectionPtr mock_connection;
 
-  const net::TlsIdentity identity = net::make_tls_identity({1});
   net::SystemRuntime runtime;
+  const crypto::SigningKey consensus_key = crypto::SigningKey::from_seed({1});
+  const net::TlsIdentity identity =
+      net::IdentityIssuer(runtime.get_clock(), random, verifier_scope, {consensus_key}).get_identity();
   net::Loop& loop = runtime.create_loop("dispatch", net::Priority::normal);
   CountingPool pool;
   std::optional<CheckDispatcher> dispatcher;

@@ -135,7 +135,9 @@ Result<ValidatorConfig> read_validator_config(const Path& path) {
     config.consensus_keys.push_back(
         TUVALO_TRY(launch::read_signing_key(*files.next_consensus_key_file, KeyKind::consensus)));
   }
-  config.tls_identity = keys.tls_identity;
+  const Path tls_key_path = get_key_path(files.key_directory, KeyKind::tls);
+  if (std::error_code ignored; !config.verifiers.empty() && exists(tls_key_path, ignored))
+    config.verifier_client_seed = TUVALO_TRY(launch::read_key_file(tls_key_path, KeyKind::tls));
   config.storage_key = keys.storage_key;
   config.operator_token = keys.operator_token;
   return config;
@@ -149,10 +151,14 @@ Result<VerifierConfig> read_verifier_config(const Path& path) {
     schema.require("tls_key_file", tls_key_file);
     launch::bind_log_level(schema, config.log_level);
     config.thread_count = bind_core_count(schema);
-    schema.bind_tables("validators", config.validator_keys,
-                       [](TomlSchema& table, net::TlsPublicKey& key) { table.require("tls_key", key); });
+    schema.bind_tables("validators", config.validators, [](TomlSchema& table, AllowedValidator& validator) {
+      table.bind("consensus_key", validator.consensus_key);
+      table.bind("tls_key", validator.tls_key);
+    });
   }));
-  if (config.validator_keys.empty()) return make_error("{}: [[validators]] lists no TLS key", path.string());
+  const auto has_key = [](const AllowedValidator& validator) { return validator.consensus_key || validator.tls_key; };
+  if (config.validators.empty() || !std::ranges::all_of(config.validators, has_key))
+    return make_error("{}: expected at least one [[validators]] table, each with a consensus_key", path.string());
   config.tls_identity = TUVALO_TRY(launch::read_tls_identity(tls_key_file));
   return config;
 }

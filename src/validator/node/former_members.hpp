@@ -18,9 +18,9 @@ class FormerMembers {
     }
     indexes_.clear();
     for (const auto& [index, validator] : validators_) {
-      // A connection is identified by its TLS key, so a member's key names only the member.
+      // A connection is identified by its consensus key, so a member's key names only the member.
       const auto is_same = [&validator](const protocol::ValidatorInfo& peer) {
-        return peer.index == validator.index || peer.tls_key == validator.tls_key;
+        return peer.index == validator.index || peer.consensus_key == validator.consensus_key;
       };
       if (std::ranges::none_of(peers, is_same)) indexes_.push_back(index);
     }
@@ -28,6 +28,9 @@ class FormerMembers {
 
   const std::vector<protocol::ValidatorIndex>& get_indexes() const { return indexes_; }
   bool contains(protocol::ValidatorIndex index) const { return std::ranges::binary_search(indexes_, index); }
+
+  // Of any validator that has been in a committee.
+  const protocol::ValidatorInfo& get_last_info(protocol::ValidatorIndex index) const { return validators_.at(index); }
 
   // Unless `are_dialled`, they have no address, so that the mesh only accepts their connections.
   void append_to(std::vector<protocol::ValidatorInfo>& peers, bool are_dialled) const {

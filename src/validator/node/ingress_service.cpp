@@ -18,11 +18,11 @@ Duration choose_batch_interval(const ValidatorConfig& config, size_t validator_c
 
 Result<> IngressService::start(WorkerPool& login_pool, size_t validator_count) {
   const ValidatorConfig& config = context_.config;
-  ingress::Options options{config.listen.client, config.tls_identity, choose_batch_interval(config, validator_count)};
+  ingress::Options options{config.listen.client, choose_batch_interval(config, validator_count)};
   options.max_connection_count = std::min(options.max_connection_count, config.max_trader_file_count);
-  ingress_ = TUVALO_TRY(
-      ingress::start_ingress(options, {loop_, context_.clock, login_pool, *this,
-                                       std::make_shared<protocol::Genesis>(config.genesis), config.consensus_keys}));
+  ingress_ = TUVALO_TRY(ingress::start_ingress(
+      options, {loop_, context_.clock, login_pool, *this, std::make_shared<protocol::Genesis>(config.genesis),
+                config.consensus_keys, context_.issuer}));
   return {};
 }
 

@@ -55,31 +55,12 @@ std::optional<crypto::SigningKey> RetainedKeys::find_consensus_key(
 
 StorageResult<> RetainedKeys::set_consensus_key(const crypto::SigningKey& key_in_force,
                                                 std::vector<protocol::PublicKey> successor_keys) {
-  Contents contents{std::nullopt, std::move(successor_keys), contents_.tls_seeds};
+  Contents contents{std::nullopt, std::move(successor_keys)};
   if (!contents.successor_keys.empty()) {
     contents.consensus_secret = key_in_force.get_secret();
     contents.consensus_location = location_;
   }
   return store_contents(std::move(contents));
-}
-
-std::vector<net::TlsIdentity> RetainedKeys::list_earlier_identities(const net::TlsIdentity& current) const {
-  std::vector<net::TlsIdentity> identities;
-  for (const crypto::SecretKey& seed : contents_.tls_seeds) {
-    if (seed != crypto::SecretKey(current.seed)) identities.push_back(net::make_tls_identity(seed.bytes));
-  }
-  return identities;
-}
-
-StorageResult<> RetainedKeys::add_tls_identity(const net::TlsIdentity& identity) {
-  Contents contents = contents_;
-  std::erase(contents.tls_seeds, crypto::SecretKey(identity.seed));
-  contents.tls_seeds.emplace(contents.tls_seeds.begin(), identity.seed);
-  return store_contents(std::move(contents));
-}
-
-StorageResult<> RetainedKeys::remove_tls_identities() {
-  return store_contents({contents_.consensus_secret, contents_.successor_keys, {}, contents_.consensus_location});
 }
 
 StorageResult<> RetainedKeys::store_contents(Contents contents) {

@@ -1,8 +1,7 @@
-// Keeps a key that a rotation replaces for as long as the validator needs it, so that overwriting its file too early
-// costs nothing. The keys are in one file of the data directory, encrypted under the storage key.
+// Keeps a consensus key that a rotation replaces for as long as the validator needs it, so that overwriting its file
+// too early costs nothing. It is in one file of the data directory, encrypted under the storage key.
 #pragma once
 
-#include "net/network.hpp"
 #include "protocol/types.hpp"
 #include "storage/file_system.hpp"
 #include "storage/storage_key.hpp"
@@ -25,18 +24,13 @@ class RetainedKeys {
   [[nodiscard]] storage::StorageResult<> set_consensus_key(const crypto::SigningKey& key_in_force,
                                                            std::vector<protocol::PublicKey> successor_keys);
 
-  // Newest first, without `current`. A verifier, or a peer that is behind, may admit only one of these.
-  std::vector<net::TlsIdentity> list_earlier_identities(const net::TlsIdentity& current) const;
-  [[nodiscard]] storage::StorageResult<> add_tls_identity(const net::TlsIdentity& identity);
-  [[nodiscard]] storage::StorageResult<> remove_tls_identities();
-
  private:
   struct Contents {
     std::optional<crypto::SecretKey> consensus_secret;
     std::vector<protocol::PublicKey> successor_keys;
-    std::vector<crypto::SecretKey> tls_seeds;  // newest first
+    std::vector<crypto::SecretKey> unused_seeds;  // only files of release 0.5.0 have any
     std::string consensus_location;
-    TUVALO_FIELDS(consensus_secret, successor_keys, tls_seeds, consensus_location)
+    TUVALO_FIELDS(consensus_secret, successor_keys, unused_seeds, consensus_location)
     bool operator==(const Contents&) const = default;
   };
 

@@ -41,29 +41,53 @@ Result<> restore_history(Validator& validator, api::ApiClient& client, protocol:
   return {};
 }
 
-// Peers admit only the keys that they know, so a validator cannot ask them for the epoch proofs that name those keys.
-void bootstrap_until_shutdown(Validator& validator, const std::string& url, net::ShutdownSignal& shutdown) {
-  api::ApiClient client(url, bootstrap_timeout);
-  bool has_failed = false;
-  protocol::Height start_height;
-  Duration idle_duration{};
+Result<> fetch_epoch_proofs(Validator& validator, api::ApiClient& client) {
+  const protocol::Epoch first_epoch = validator.get_status().newest_known_epoch + 1;
+  auto proofs = TUVALO_TRY(client.get_epoch_proofs(first_epoch, catch_up::max_epoch_proof_count));
+  if (!proofs.empty()) validator.add_epoch_proofs(std::move(proofs));
+  return {};
+}
+
+// Reads from the node at `bootstrap_url` what the validator's peers cannot supply.
+class Bootstrapper {
+ public:
+  explicit Bootstrapper(const std::string& url) : url_(url), client_(url, bootstrap_timeout) {}
+
+  void poll(Validator& validator, const ValidatorStatus& status) {
+    if (status.state != protocol::ChainState::live) return log_failure(fetch_epoch_proofs(validator, client_));
+    const bool has_progress = std::exchange(start_height_, status.history.start_height) != status.history.start_height;
+    idle_duration_ = has_progress ? Duration() : idle_duration_ + bootstrap_interval;
+    const bool awaits_peers = status.history.is_backfilling && idle_duration_ < max_backfill_idle_duration;
+    if (!awaits_peers && start_height_ > protocol::Height(1))
+      log_failure(restore_history(validator, client_, start_height_ - 1));
+  }
+
+ private:
+  void log_failure(const Result<>& result) {
+    if (!std::exchange(has_failed_, !result) && !result)
+      spdlog::warn("cannot read bootstrap_url {}: {}", url_, result.error().message);
+  }
+
+  std::string url_;
+  api::ApiClient client_;
+  bool has_failed_ = false;
+  protocol::Height start_height_;
+  Duration idle_duration_{};
+};
+
+// A validator connects only to the keys that it knows, so it reads the epoch proofs that name later keys over HTTP.
+void bootstrap_until_shutdown(Validator& validator, const std::optional<std::string>& url,
+                              net::ShutdownSignal& shutdown) {
+  std::optional<Bootstrapper> bootstrapper(url);
   while (!shutdown.wait_for(bootstrap_interval)) {
     const ValidatorStatus status = validator.get_status();
-    if (status.state == protocol::ChainState::live) {
-      const bool has_progress = std::exchange(start_height, status.history.start_height) != status.history.start_height;
-      idle_duration = has_progress ? Duration() : idle_duration + bootstrap_interval;
-      if ((status.history.is_backfilling && idle_duration < max_backfill_idle_duration) ||
-          status.history.start_height <= protocol::Height(1))
-        continue;
-      const Result<> restored = restore_history(validator, client, status.history.start_height - 1);
-      if (!restored && !has_failed) spdlog::warn("cannot read bootstrap_url {}: {}", url, restored.error().message);
-      has_failed = !restored;
-      continue;
+    if (bootstrapper) bootstrapper->poll(validator, status);
+    for (const std::string& address : validator.take_epoch_proof_sources()) {
+      if (status.state == protocol::ChainState::live || shutdown.wait_for({})) break;
+      api::ApiClient client("http://" + address, bootstrap_timeout);
+      if (const Result<> fetched = fetch_epoch_proofs(validator, client); !fetched)
+        spdlog::debug("cannot read epoch proofs from {}: {}", address, fetched.error().message);
     }
-    auto proofs = client.get_epoch_proofs(status.newest_known_epoch + 1, catch_up::max_epoch_proof_count);
-    if (!proofs && !has_failed) spdlog::warn("cannot read bootstrap_url {}: {}", url, proofs.error().message);
-    has_failed = !proofs;
-    if (proofs && !proofs->empty()) validator.add_epoch_proofs(std::move(*proofs));
   }
 }
 
@@ -116,8 +140,7 @@ Result<> run_validator(const ValidatorConfig& config) {
             .start();
       })
       .map_error(fail);
-  if (config.bootstrap_url) bootstrap_until_shutdown(*validator, *config.bootstrap_url, shutdown);
-  shutdown.wait();
+  bootstrap_until_shutdown(*validator, config.bootstrap_url, shutdown);
   spdlog::info("stopping");
   runtime.stop();
   return outcome;

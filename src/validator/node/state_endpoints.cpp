@@ -163,8 +163,6 @@ json::object describe_staking(const execution::StakingView& view) {
 // Fails if the chain may be far ahead of this node's state. In a halt it is not, and the age in the reply says so.
 Result<> check_state_current(const ValidatorStatus& status) {
   if (status.state == ChainState::live) return {};
-  // Peers of release 0.4.0 disconnect such a node.
-  if (status.is_tls_key_retired) return make_error("{}", retired_tls_key_message);
   if (!status.is_member) {
     return make_error(
         "this node is not in the validator set of epoch {}: it is jailed, has left or is not admitted yet; use another "

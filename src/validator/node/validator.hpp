@@ -14,9 +14,6 @@
 
 namespace tuvalo::node {
 
-inline constexpr std::string_view retired_tls_key_message =
-    "the new TLS key of this validator is in force, and traders refuse the old one: replace tls.key and restart";
-
 struct ValidatorStatus {
   protocol::ChainState state = protocol::ChainState::catching_up;
   protocol::Height finalized_height;  // the newest whose result is certified here
@@ -33,7 +30,6 @@ struct ValidatorStatus {
   bool is_clock_synchronized() const { return abs(clock_offset) <= 1s; }
   protocol::ProtocolVersion protocol_version = protocol::first_protocol_version;  // of `epoch`
   bool is_member = true;                                                          // of the set of `newest_known_epoch`
-  bool is_tls_key_retired = false;
   bool is_state_current = false;       // false while a later state is to be expected from peers
   bool is_deposit_queue_lost = false;  // see DepositFile::is_lost()
 };
@@ -84,6 +80,9 @@ class Validator {
   virtual protocol::AbsenceReply poll_absence(const std::string& host, protocol::PromisedLeaves request) = 0;
   // Takes untrusted proofs of consecutive epochs, at most catch_up::max_epoch_proof_count.
   virtual void add_epoch_proofs(std::vector<protocol::EpochProof> proofs) = 0;
+  // The public HTTP addresses of the peers that, since the last call, seemed to be in an epoch unknown to this
+  // validator.
+  virtual std::set<std::string> take_epoch_proof_sources() = 0;
   // See Ledger::add_history().
   virtual void add_history(protocol::Height last_height, Bytes encoding) = 0;
 };

@@ -37,7 +37,8 @@ struct ValidatorConfig {
   protocol::Genesis genesis;
   // More than one only while the consensus key is being rotated.
   std::vector<crypto::SigningKey> consensus_keys;
-  net::TlsIdentity tls_identity;
+  // The key directory's tls.key, if it has one. A verifier's configuration may list its public key.
+  std::optional<crypto::SecretKey> verifier_client_seed;
   crypto::SecretKey storage_key;
   std::string operator_token;  // the bearer token of the operator's listener
 

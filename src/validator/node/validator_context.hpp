@@ -1,6 +1,8 @@
 // What the services of one validator share. Unless stated otherwise, a service is used on the core loop alone.
 #pragma once
 
+#include <ranges>
+
 #include "health/peer_health.hpp"
 #include "ledger/ledger.hpp"
 #include "node/metrics.hpp"
@@ -19,10 +21,12 @@ struct Identity {
   bool is_member() const { return index != no_index; }
 };
 
+// `keys` are ordered from the oldest to the newest. The newest wins, so nobody gains by naming a retired one.
 inline Identity find_identity(const protocol::Committee& committee, const std::vector<crypto::SigningKey>& keys) {
-  for (const protocol::ValidatorInfo& validator : committee.get_validators()) {
-    const auto key = std::ranges::find(keys, validator.consensus_key, &crypto::SigningKey::get_public_key);
-    if (key != keys.end()) return {validator.index, *key};
+  for (const crypto::SigningKey& key : std::views::reverse(keys)) {
+    const auto& validators = committee.get_validators();
+    const auto found = std::ranges::find(validators, key.get_public_key(), &protocol::ValidatorInfo::consensus_key);
+    if (found != validators.end()) return {found->index, key};
   }
   return {Identity::no_index, keys.front()};
 }
@@ -33,6 +37,8 @@ struct ValidatorContext {
   const Clock& clock;
   storage::FileSystem& file_system;
   crypto::RandomSource& random;
+  net::IdentityIssuer& issuer;
+  const net::TlsIdentity& verifier_client_identity;
   net::Loop& core;
   WorkerPool& compute;
   transport::PeerTransport& transport;

@@ -54,7 +54,6 @@ void ValidatorCore::on_peer_message(protocol::ValidatorIndex sender, transport::
         if (is_member || !catch_up::is_for_members_only(inner)) ledger_->on_message(sender, std::move(inner));
       },
       [&](epochs::Message& inner) { keys_->on_message(sender, inner); },
-      [](transport::KeyProof& /*proof*/) {},  // the mesh has taken it
       [&](transport::CutoffNotice& notice) { leader_->on_cutoff_notice(consensus_->get_consensus(), sender, notice); },
   };
   std::visit(route, message);
@@ -110,14 +109,7 @@ void ValidatorCore::update_status() {
                          consensus.is_voting() && !ledger.is_log_stuck && connectivity != health::Connectivity::cut_off,
                          committees_.back()->get_epoch()};
   status.history = ledger.history;
-  const protocol::ValidatorInfo* member = find_own_member();
-  status.is_member = member != nullptr;
-  if (status.is_member && member->tls_key != config_.tls_identity.public_key) {
-    const net::TlsPublicKey& key = config_.tls_identity.public_key;
-    status.is_tls_key_retired = peer_policy_.get_retired_keys(member->index).contains(key) &&
-                                key != peer_policy_.get_requested_key(*member, {});
-  }
-  if (status.is_tls_key_retired && !status_.is_tls_key_retired) spdlog::error(retired_tls_key_message);
+  status.is_member = find_own_member() != nullptr;
   status.is_age_estimated = age.is_estimated;
   status.is_quorum_reachable = connectivity == health::Connectivity::quorum;
   // Without a quorum, its own newest state is the best that a validator can have.
@@ -165,45 +157,35 @@ void ValidatorCore::update_peers() {
   std::vector<protocol::ValidatorInfo> peers;
   peers.reserve(validators.size());
   for (auto& [index, validator] : validators) peers.push_back(std::move(validator));
-  peer_policy_.requires_key_proof = std::max(config_.genesis.protocol_version, committees_.back()->get_version()) >=
-                                    transport::KeyProof::required_version;
-  live_transport_->set_peers(peers, peer_policy_);
+  live_transport_->set_peers(peers);
   is_former_member_ = !find_identity(*committees_.back(), config_.consensus_keys).is_member();
   former_members_.update(committees_, peers);
   former_members_.append_to(peers, lacks_history_);
-  bulk_transport_->set_peers(peers, peer_policy_);
+  bulk_transport_->set_peers(peers);
+}
+
+void ValidatorCore::add_epoch_proof_source(protocol::ValidatorIndex peer) {
+  const std::lock_guard lock(status_mutex_);
+  epoch_proof_sources_.insert(former_members_.get_last_info(peer).addresses.http);
 }
 
 void ValidatorCore::load_requested_keys() {
   ledger_->read_state([this](const execution::State* state) {
     if (state == nullptr) return;
     core_.post([this, view = state->get_staking_view()] {
-      std::map<net::TlsPublicKey, net::TlsPublicKey> keys;
       requested_consensus_keys_.clear();
       for (const auto& [id, entry] : view.operators) {
         const protocol::ValidatorDescriptor in_force = view.get_descriptor_in_force(entry);
-        if (in_force.tls_key != entry.descriptor.tls_key) keys.emplace(in_force.tls_key, entry.descriptor.tls_key);
         if (in_force.consensus_key != entry.descriptor.consensus_key)
           requested_consensus_keys_.emplace(in_force.consensus_key, entry.descriptor.consensus_key);
       }
-      if (std::exchange(peer_policy_.requested_tls_keys, keys) != keys) update_peers();
       retain_consensus_key().map_error(environment_.on_fatal_error);
-      retain_tls_key().map_error(environment_.on_fatal_error);
     });
   });
 }
 
 const protocol::ValidatorInfo* ValidatorCore::find_own_member() const {
   return committees_.back()->find_validator(find_identity(*committees_.back(), config_.consensus_keys).index);
-}
-
-Result<> ValidatorCore::retain_tls_key() {
-  const protocol::ValidatorInfo* member = find_own_member();
-  if (member == nullptr || member->tls_key != config_.tls_identity.public_key || !config_.verifiers.empty()) return {};
-  TUVALO_TRY(peer_policy_.requested_tls_keys.contains(member->tls_key)
-                 ? retained_keys_.add_tls_identity(config_.tls_identity)
-                 : retained_keys_.remove_tls_identities());
-  return {};
 }
 
 Result<> ValidatorCore::retain_consensus_key() {
@@ -247,7 +229,7 @@ void ValidatorCore::announce_epochs() {
 }
 
 void ValidatorCore::on_committee(const protocol::CommitteePtr& committee, const protocol::EpochProof& proof) {
-  peer_policy_.add_retired_keys(*committees_.back(), *committee);
+  issuer_->set_epoch_time_ms(proof.certificate.header.time_ms);
   committees_.push_back(committee);
   epoch_proofs_.push_back(proof);
   keys_->on_committee(committee);

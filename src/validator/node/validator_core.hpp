@@ -41,12 +41,13 @@ class ValidatorCore final : public Validator, private ledger::Host {
     return absences_->poll_reply(host, std::move(request));
   }
   void add_epoch_proofs(std::vector<protocol::EpochProof> proofs) override;
+  std::set<std::string> take_epoch_proof_sources() override;
   void add_history(protocol::Height last_height, Bytes encoding) override {
     core_.post([this, last_height, encoding = std::move(encoding)] { ledger_->add_history(last_height, encoding); });
   }
 
  private:
-  Result<> restore_retained_keys();
+  Result<> load_identities();
   Result<ledger::RecoveredLedger> open_ledger();
   Result<> create_services(const ledger::RecoveredLedger& recovered);
   std::vector<net::Loop*> create_network_loops(std::string_view name, size_t thread_count);
@@ -70,6 +71,7 @@ class ValidatorCore final : public Validator, private ledger::Host {
   void on_fatal_error(const Error& error) override { environment_.on_fatal_error(error); }
 
   void on_peer_message(protocol::ValidatorIndex sender, transport::PeerMessage message);
+  void create_transports();
   void create_order_services(const ledger::RecoveredLedger& recovered);
   void on_tick(Instant due_time);
   void on_finalized(const protocol::BlockPtr& block);
@@ -80,9 +82,9 @@ class ValidatorCore final : public Validator, private ledger::Host {
   void submit_evidence(const protocol::Evidence& evidence);
   transport::PeerTransport& get_transport(const catch_up::Message& message);
   void update_peers();
+  void add_epoch_proof_source(protocol::ValidatorIndex peer);
   void load_requested_keys();
   Result<> retain_consensus_key();
-  Result<> retain_tls_key();
   // Null if this validator is not in the newest known set.
   const protocol::ValidatorInfo* find_own_member() const;
   void update_status();
@@ -108,6 +110,8 @@ class ValidatorCore final : public Validator, private ledger::Host {
   std::unique_ptr<storage::DirectoryLock> directory_lock_;
   RetainedKeys retained_keys_{
       environment_.file_system, config_.data_directory, {config_.storage_key, environment_.random}};
+  std::shared_ptr<net::IdentityIssuer> issuer_;
+  net::TlsIdentity verifier_client_identity_;  // unset without verifiers
   std::optional<transport::PeerTransport> live_transport_;
   std::optional<transport::PeerTransport> bulk_transport_;
   std::unique_ptr<ledger::Ledger> ledger_;
@@ -129,7 +133,6 @@ class ValidatorCore final : public Validator, private ledger::Host {
   protocol::CommitteePtr committee_;                // the one that consensus runs in
   size_t announced_epoch_count_ = 0;                // to the ingress
   protocol::Epoch certified_epoch_;
-  transport::PeerPolicy peer_policy_;
   // Of a result that was certified while this validator was caught up, but could not show a low age.
   std::optional<Instant> progress_time_;
   Instant backlog_end_time_;  // of the orders that arrived during the latest stall
@@ -141,6 +144,7 @@ class ValidatorCore final : public Validator, private ledger::Host {
   mutable std::mutex status_mutex_;
   ValidatorStatus status_;  // written on the core loop
   Instant status_time_;
+  std::set<std::string> epoch_proof_sources_;
 };
 
 }  // namespace tuvalo::node

@@ -45,7 +45,7 @@ net::HttpResponse ValidatorHttp::make_status_response(bool is_health_check) cons
   const ValidatorStatus status = validator_.get_status();
   const bool is_healthy = status.state == protocol::ChainState::live && status.is_voting &&
                           status.is_clock_synchronized() && !status.history.is_backfilling &&
-                          !status.is_deposit_queue_lost && !status.is_tls_key_retired;
+                          !status.is_deposit_queue_lost;
   return api_.make_json_response({{"state", get_name(status.state)},
                                   {"epoch", status.epoch.value},
                                   {"release", protocol::get_release()},
@@ -57,7 +57,6 @@ net::HttpResponse ValidatorHttp::make_status_response(bool is_health_check) cons
                                   {"clock_offset_ms", status.clock_offset / 1ms},
                                   {"is_clock_synchronized", status.is_clock_synchronized()},
                                   {"is_deposit_queue_lost", status.is_deposit_queue_lost},
-                                  {"is_tls_key_retired", status.is_tls_key_retired},
                                   {"is_backfilling", status.history.is_backfilling},
                                   {"history_start_height", status.history.start_height.value},
                                   {"update_start_height", status.history.update_start_height.value},

@@ -156,4 +156,9 @@ void ValidatorCore::add_epoch_proofs(std::vector<protocol::EpochProof> proofs) {
   });
 }
 
+std::set<std::string> ValidatorCore::take_epoch_proof_sources() {
+  const std::lock_guard lock(status_mutex_);
+  return std::exchange(epoch_proof_sources_, {});
+}
+
 }  // namespace tuvalo::node

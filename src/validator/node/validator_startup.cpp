@@ -2,6 +2,7 @@
 #include <spdlog/spdlog.h>
 
 #include "node/validator_core.hpp"
+#include "node/verifier_client_identity.hpp"
 
 namespace tuvalo::node {
 
@@ -30,17 +31,17 @@ std::vector<net::Loop*> ValidatorCore::create_network_loops(std::string_view nam
   return loops;
 }
 
-Result<> ValidatorCore::restore_retained_keys() {
+Result<> ValidatorCore::load_identities() {
   TUVALO_TRY(retained_keys_.load_keys(environment_.read_data_location()));
   if (const auto key = retained_keys_.find_consensus_key(config_.consensus_keys)) {
     spdlog::warn("consensus key {} was replaced while it was in force; signing with its retained copy until it is not",
                  to_hex(key->get_public_key()));
     config_.consensus_keys.insert(config_.consensus_keys.begin(), *key);
   }
+  issuer_ = std::make_shared<net::IdentityIssuer>(clock_, environment_.random, chain_id_, config_.consensus_keys);
   if (config_.verifiers.empty()) return {};
-  TUVALO_TRY(retained_keys_.add_tls_identity(config_.tls_identity));
-  const auto earlier_identities = retained_keys_.list_earlier_identities(config_.tls_identity);
-  for (VerifierEndpoint& verifier : config_.verifiers) verifier.earlier_identities = earlier_identities;
+  verifier_client_identity_ =
+      TUVALO_TRY(load_verifier_client_identity(config_, environment_.file_system, environment_.random));
   return {};
 }
 
@@ -93,35 +94,38 @@ void ValidatorCore::create_order_services(const ledger::RecoveredLedger& recover
   flow_.emplace(*context_, *ingress_, *lanes_, *verification_);
 }
 
+void ValidatorCore::create_transports() {
+  const auto on_later_epoch_suspected = std::bind_front(&ValidatorCore::add_epoch_proof_source, this);
+  live_transport_.emplace(
+      core_, create_network_loops("peer", config_.threads.peer), clock_,
+      transport::MeshOptions{
+          .listen_address = config_.listen.peer,
+          .issuer = issuer_,
+          .deferral_interval = config_.deferral_interval,
+          .on_connection_lost = [this](protocol::ValidatorIndex peer) { consensus_->on_connection_lost(peer); },
+          .on_later_epoch_suspected = on_later_epoch_suspected},
+      [this](protocol::ValidatorIndex sender, transport::PeerMessage message) {
+        consensus_->get_consensus().on_peer_activity(clock_.get_now(), sender);
+        on_peer_message(sender, std::move(message));
+      });
+  bulk_transport_.emplace(core_, std::vector{&environment_.runtime.create_loop("sync", Priority::normal)}, clock_,
+                          transport::MeshOptions{.listen_address = config_.listen.sync,
+                                                 .issuer = issuer_,
+                                                 .address_field = &protocol::ValidatorAddresses::sync,
+                                                 .silence_timeout = bulk_silence_timeout,
+                                                 .on_later_epoch_suspected = on_later_epoch_suspected},
+                          std::bind_front(&ValidatorCore::on_peer_message, this));
+}
+
 Result<> ValidatorCore::create_services(const ledger::RecoveredLedger& recovered) {
   net::Runtime& runtime = environment_.runtime;
-  const auto on_message = std::bind_front(&ValidatorCore::on_peer_message, this);
   const auto submit_record = [this](Bytes record) { lanes_->submit_record(std::move(record)); };
   const crypto::SigningKey key = find_identity(*committee_, config_.consensus_keys).key;
 
-  const std::vector<net::Loop*> peer_loops = create_network_loops("peer", config_.threads.peer);
-  transport::MeshOptions live_options{config_.listen.peer, config_.tls_identity, &protocol::ValidatorAddresses::peer,
-                                      config_.deferral_interval};
-  live_options.consensus_keys = config_.consensus_keys;
-  const auto earlier_identities = retained_keys_.list_earlier_identities(config_.tls_identity);
-  const auto previous_identity = earlier_identities.empty() ? std::nullopt : std::optional(earlier_identities.front());
-  live_options.previous_identity = previous_identity;
-  live_options.on_connection_lost = [this](protocol::ValidatorIndex peer) { consensus_->on_connection_lost(peer); };
-  live_transport_.emplace(core_, peer_loops, clock_, std::move(live_options),
-                          [this](protocol::ValidatorIndex sender, transport::PeerMessage message) {
-                            consensus_->get_consensus().on_peer_activity(clock_.get_now(), sender);
-                            on_peer_message(sender, std::move(message));
-                          });
-  bulk_transport_.emplace(core_, std::vector{&runtime.create_loop("sync", Priority::normal)}, clock_,
-                          transport::MeshOptions{.listen_address = config_.listen.sync,
-                                                 .identity = config_.tls_identity,
-                                                 .address_field = &protocol::ValidatorAddresses::sync,
-                                                 .silence_timeout = bulk_silence_timeout,
-                                                 .consensus_keys = config_.consensus_keys,
-                                                 .previous_identity = previous_identity},
-                          on_message);
-  context_.emplace(config_, runtime, clock_, environment_.file_system, environment_.random, core_, compute_,
-                   *live_transport_, peers_, *ledger_, metrics_, environment_.on_fatal_error);
+  create_transports();
+  context_.emplace(config_, runtime, clock_, environment_.file_system, environment_.random, *issuer_,
+                   verifier_client_identity_, core_, compute_, *live_transport_, peers_, *ledger_, metrics_,
+                   environment_.on_fatal_error);
   create_order_services(recovered);
   TaskRunner& safety = runtime.create_loop("safety", Priority::latency_critical);
   consensus_.emplace(*context_, safety, *lanes_, *leader_,
@@ -147,13 +151,12 @@ Result<> ValidatorCore::create_services(const ledger::RecoveredLedger& recovered
 
 Result<> ValidatorCore::start() {
   directory_lock_ = TUVALO_TRY(environment_.file_system.lock_directory(config_.data_directory));
-  TUVALO_TRY(restore_retained_keys());
+  TUVALO_TRY(load_identities());
   ledger::RecoveredLedger recovered = TUVALO_TRY(open_ledger());
   ledger_ = std::move(recovered.ledger);
   committees_ = std::move(recovered.committees);
-  for (size_t epoch = 1; epoch < committees_.size(); ++epoch)
-    peer_policy_.add_retired_keys(*committees_[epoch - 1], *committees_[epoch]);
   epoch_proofs_ = std::move(recovered.epoch_proofs);
+  if (!epoch_proofs_.empty()) issuer_->set_epoch_time_ms(epoch_proofs_.back().certificate.header.time_ms);
   const protocol::Block& block = *recovered.finalized_block;
   committee_ = committees_.at(block.epoch.value + (block.payload.next_epoch ? 1 : 0));
   certified_epoch_ = block.epoch;

@@ -26,7 +26,7 @@ VerificationService::VerificationService(ValidatorContext& context, const protoc
       dispatcher_(
           loop_,
           context.runtime.create_pool("verification", context.config.threads.verification, net::Priority::background),
-          context.clock, context.config.tls_identity, context.config.verifiers,
+          context.clock, context.verifier_client_identity, context.config.verifiers,
           context.config.genesis.proof_iteration_count) {}
 
 void VerificationService::on_epoch_started(const protocol::CommitteePtr& committee) {

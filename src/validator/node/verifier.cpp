@@ -17,6 +17,20 @@ struct PoolJob {
   std::atomic<uint64_t> busy_us = 0;
 };
 
+Result<> check_validator(const std::vector<AllowedValidator>& validators, const net::TlsCertificate& certificate) {
+  const auto is_listed = [&](const crypto::PublicKey& key) {
+    return std::ranges::count(validators, std::optional(key), &AllowedValidator::consensus_key) > 0;
+  };
+  if (std::ranges::count(validators, std::optional(certificate.public_key), &AllowedValidator::tls_key) == 0)
+    TUVALO_TRY(net::authenticate_signer(certificate, verifier_scope, 0, is_listed));
+  if (const auto endorsement = net::read_endorsement(certificate);
+      endorsement && !is_listed(endorsement->signers.front().key)) {
+    spdlog::warn("admitted a validator by an earlier key; list it with consensus_key = \"{}\" in [[validators]]",
+                 to_hex(endorsement->signers.front().key));
+  }
+  return {};
+}
+
 }  // namespace
 
 size_t get_task_item_count(uint32_t proof_iteration_count) {
@@ -48,11 +62,10 @@ Verifier::Verifier(net::Runtime& runtime, size_t thread_count)
 
 Result<std::unique_ptr<Verifier>> Verifier::start(const VerifierConfig& config, net::Runtime& runtime) {
   std::unique_ptr<Verifier> verifier(new Verifier(runtime, config.thread_count));
-  net::ListenOptions options{
-      config.listen_address,
-      config.tls_identity,
-      [keys = config.validator_keys](const net::TlsPublicKey& key) { return std::ranges::count(keys, key) > 0; },
-      {max_verifier_frame_bytes}};
+  net::ListenOptions options{config.listen_address,
+                             net::make_constant_source(config.tls_identity),
+                             std::bind_front(check_validator, config.validators),
+                             {max_verifier_frame_bytes}};
   verifier->listener_ = TUVALO_TRY(verifier->loop_.get_network().listen(
       std::move(options),
       [self = verifier.get()](const net::ConnectionPtr& connection) { self->on_accept(connection); }));

@@ -16,10 +16,16 @@ size_t get_task_item_count(uint32_t proof_iteration_count);
 void verify_on_pool(WorkerPool& pool, const Clock& clock, VerifyRequest request,
                     std::function<void(VerifyReply)> on_done);
 
+// A validator that may connect, by one of the two keys.
+struct AllowedValidator {
+  std::optional<crypto::PublicKey> consensus_key;
+  std::optional<net::TlsPublicKey> tls_key{};  // as configuration files of release 0.5.0 name it
+};
+
 struct VerifierConfig {
   net::Address listen_address;
   net::TlsIdentity tls_identity;
-  std::vector<net::TlsPublicKey> validator_keys;  // who may connect
+  std::vector<AllowedValidator> validators;
   size_t thread_count = 1;
   launch::LogLevel log_level{};
 };

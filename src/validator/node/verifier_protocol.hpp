@@ -2,9 +2,13 @@
 #pragma once
 
 #include "crypto/envelope.hpp"
+#include "net/endorsement.hpp"
 #include "protocol/supported_version.hpp"
 
 namespace tuvalo::node {
+
+// Of the endorsements that validators show to verifiers. It is no chain's id, and a verifier serves any chain.
+inline constexpr net::EndorsementScope verifier_scope{'v', 'e', 'r', 'i', 'f', 'i', 'e', 'r'};
 
 inline constexpr size_t max_request_item_count = 2048;
 inline constexpr size_t max_verifier_frame_bytes =

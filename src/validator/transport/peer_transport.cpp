@@ -3,20 +3,6 @@
 #include <spdlog/spdlog.h>
 
 namespace tuvalo::transport {
-namespace {
-
-// Whether `message` can hold an epoch secret or accounts.
-bool is_private(const PeerMessage& message) {
-  if (const auto* inner = std::get_if<epochs::Message>(&message)) {
-    return std::holds_alternative<epochs::Deal>(*inner) || std::holds_alternative<epochs::SecretReply>(*inner);
-  }
-  const auto* inner = std::get_if<catch_up::Message>(&message);
-  if (const auto* history = std::get_if<catch_up::HistoryReply>(inner))
-    return history->request.part == catch_up::HistoryPart::updates;
-  return std::get_if<catch_up::ChunkReply>(inner) != nullptr;
-}
-
-}  // namespace
 
 PeerTransport::PeerTransport(net::Loop& core, const std::vector<net::Loop*>& mesh_loops, const Clock& clock,
                              MeshOptions options, MessageHandler on_message)
@@ -26,6 +12,9 @@ PeerTransport::PeerTransport(net::Loop& core, const std::vector<net::Loop*>& mes
     deliver_inbox(get_shard(peer));
     core_.post([this, peer] { options_.on_connection_lost(peer); });
   };
+  mesh_options.on_later_epoch_suspected = [this](protocol::ValidatorIndex peer) {
+    core_.post([this, peer] { options_.on_later_epoch_suspected(peer); });
+  };
   for (net::Loop* loop : mesh_loops) {
     shards_.emplace_back(*loop).mesh.emplace(*loop, clock, mesh_options,
                                              std::bind_front(&PeerTransport::on_frame, this));
@@ -33,37 +22,39 @@ PeerTransport::PeerTransport(net::Loop& core, const std::vector<net::Loop*>& mes
 }
 
 Result<> PeerTransport::start() {
-  net::ListenOptions listen_options{options_.listen_address, options_.identity,
-                                    [this](const net::TlsPublicKey& key) { return peer_indexes_.contains(key); },
-                                    peer_connection_limits};
+  net::ListenOptions listen_options{options_.listen_address, [this] { return options_.issuer->get_identity(); },
+                                    std::bind_front(&PeerTransport::check_client, this), peer_connection_limits};
   listen_options.max_connection_count = 16 * protocol::max_validator_count;
   listener_ = TUVALO_TRY(shards_.front().loop.get_network().listen(std::move(listen_options),
                                                                    std::bind_front(&PeerTransport::on_accept, this)));
   return {};
 }
 
-void PeerTransport::on_accept(net::ConnectionPtr connection) {
-  Shard& shard = get_shard(peer_indexes_.at(*connection->get_peer_key()));
-  shard.loop.get_network().adopt(std::move(connection),
-                                 [&shard](const net::ConnectionPtr& adopted) { shard.mesh->accept(adopted); });
+Result<> PeerTransport::check_client(const net::TlsCertificate& certificate) {
+  const net::IdentityIssuer& issuer = *options_.issuer;
+  const auto is_peer = [this](const protocol::PublicKey& key) { return peer_indexes_.contains(key); };
+  accepted_key_ =
+      TUVALO_TRY(net::authenticate_signer(certificate, issuer.get_scope(), issuer.get_check_time_ms(), is_peer));
+  return {};
 }
 
-void PeerTransport::set_peers(const std::vector<protocol::ValidatorInfo>& validators, const PeerPolicy& policy) {
+void PeerTransport::on_accept(net::ConnectionPtr connection) {
+  const protocol::ValidatorIndex index = peer_indexes_.at(accepted_key_);
+  Shard& shard = get_shard(index);
+  shard.loop.get_network().adopt(std::move(connection),
+                                 std::bind_front(&PeerMesh::accept, &*shard.mesh, index, accepted_key_));
+}
+
+void PeerTransport::set_peers(const std::vector<protocol::ValidatorInfo>& validators) {
   for (Shard& shard : shards_) {
     std::vector<protocol::ValidatorInfo> members = validators;
     std::erase_if(members, [&](const protocol::ValidatorInfo& member) { return &get_shard(member.index) != &shard; });
-    shard.loop.post([&shard, members = std::move(members), policy] { shard.mesh->set_peers(members, policy); });
+    shard.loop.post([&shard, members = std::move(members)] { shard.mesh->set_peers(members); });
   }
-  shards_.front().loop.post([this, validators, policy] {
+  shards_.front().loop.post([this, validators] {
     peer_indexes_.clear();
-    for (const protocol::ValidatorInfo& validator : validators) {
-      peer_indexes_.emplace(validator.tls_key, validator.index);
-      peer_indexes_.emplace(policy.get_requested_key(validator, validators), validator.index);
-    }
-    for (const protocol::ValidatorInfo& validator : validators) {
-      for (const net::TlsPublicKey& key : policy.get_retired_keys(validator.index))
-        peer_indexes_.emplace(key, validator.index);
-    }
+    for (const protocol::ValidatorInfo& validator : validators)
+      peer_indexes_.emplace(validator.consensus_key, validator.index);
   });
 }
 
@@ -116,11 +107,7 @@ PeerTransport::Outbox& PeerTransport::get_outbox(Shard& shard) {
 void PeerTransport::transmit(PeerMesh& mesh, const Outbox& outbox) {
   for (const auto& [recipients, message, is_deferrable] : outbox.messages) {
     const auto frame = std::make_shared<const Bytes>(encode(*message));
-    if (recipients && is_private(*message)) {
-      std::vector<protocol::ValidatorIndex> authorized = *recipients;
-      std::erase_if(authorized, [&](protocol::ValidatorIndex recipient) { return !mesh.is_authorized(recipient); });
-      mesh.send(authorized, frame, is_deferrable);
-    } else if (recipients) {
+    if (recipients) {
       mesh.send(*recipients, frame, is_deferrable);
     } else {
       mesh.broadcast(frame, is_deferrable);

@@ -25,20 +25,20 @@ struct CutoffNotice {
 };
 
 using PeerMessage = std::variant<consensus::Message, lanes::Message, verification::Message, catch_up::Message,
-                                 epochs::Message, verification::WitnessMessage, KeyProof, CutoffNotice>;
-static_assert(std::is_same_v<std::variant_alternative_t<KeyProof::message_index, PeerMessage>, KeyProof>);
+                                 epochs::Message, verification::WitnessMessage, CutoffNotice>;
 
 // Apart from start() and the counters, it must be used on the core loop.
 class PeerTransport {
  public:
   using MessageHandler = std::function<void(protocol::ValidatorIndex sender, PeerMessage message)>;
 
-  // `options.on_connection_lost` is called on the core loop, after the peer's last message.
+  // The handlers in `options` are called on the core loop, `on_connection_lost` after the peer's last message.
   PeerTransport(net::Loop& core, const std::vector<net::Loop*>& mesh_loops, const Clock& clock, MeshOptions options,
                 MessageHandler on_message);
 
   [[nodiscard]] Result<> start();
-  void set_peers(const std::vector<protocol::ValidatorInfo>& validators, const PeerPolicy& policy = {});
+  // If several of `validators` have one key, it names the first.
+  void set_peers(const std::vector<protocol::ValidatorInfo>& validators);
 
   void send(const std::vector<protocol::ValidatorIndex>& recipients, PeerMessage message, bool is_deferrable = false);
   void broadcast(PeerMessage message, bool is_deferrable = false);
@@ -72,6 +72,7 @@ class PeerTransport {
   };
 
   Shard& get_shard(protocol::ValidatorIndex peer) { return shards_[peer % shards_.size()]; }
+  Result<> check_client(const net::TlsCertificate& certificate);
   void on_accept(net::ConnectionPtr connection);
   Outbox& get_outbox(Shard& shard);
   static void transmit(PeerMesh& mesh, const Outbox& outbox);
@@ -82,9 +83,10 @@ class PeerTransport {
   MeshOptions options_;
   MessageHandler on_message_;
   std::deque<Shard> shards_;
-  // These two belong to the first shard's loop.
+  // These three belong to the first shard's loop.
   std::unique_ptr<net::Listener> listener_;
-  std::map<net::TlsPublicKey, protocol::ValidatorIndex> peer_indexes_;
+  std::map<protocol::PublicKey, protocol::ValidatorIndex> peer_indexes_;
+  protocol::PublicKey accepted_key_{};  // from check_client() to on_accept()
 };
 
 }  // namespace tuvalo::transport
