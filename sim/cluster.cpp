@@ -13,10 +13,6 @@ using protocol::ValidatorIndex;
 
 constexpr const char* data_directory = "/data";
 
-net::TlsIdentity make_tls_identity(ValidatorIndex validator) {
-  return net::make_tls_identity(crypto::hash_encoded("sim/tls-key", validator));
-}
-
 net::Address make_address(ValidatorIndex validator, uint16_t port) {
   return {fmt::format("validator-{}", validator), port};
 }
@@ -58,7 +54,7 @@ protocol::ValidatorDescriptor make_descriptor(ValidatorIndex validator) {
   const auto format_address = [&](uint16_t port) { return net::to_string(make_address(validator, port)); };
   return {fmt::format("validator-{}", validator),
           make_consensus_key(validator).get_public_key(),
-          make_tls_identity(validator).certificate.public_key,
+          {},
           {format_address(peer_port), format_address(sync_port), format_address(client_port), format_address(80)}};
 }
 

@@ -162,8 +162,8 @@ test("V41: sources that differ only in their headers freeze separately", async (
 });
 
 test("C32: keygen --show prints the keys of a validator whose staking key is offline", async () => {
-  for (const kind of ["consensus", "tls"]) await runTuvalo("keygen", "--dir", getPath("online"), "--only", kind);
-  assert.match(await runTuvalo("keygen", "--dir", getPath("online"), "--show"), /^consensus_key.*\ntls_key.*\n$/);
+  for (const kind of ["consensus", "storage"]) await runTuvalo("keygen", "--dir", getPath("online"), "--only", kind);
+  assert.match(await runTuvalo("keygen", "--dir", getPath("online"), "--show"), /^consensus_key.*\n$/);
 });
 
 test("C26: a deposit that the validators refuse fails with their answer", async () => {
@@ -199,9 +199,12 @@ test("C19: a new feeder leaves out a price that an earlier one saw, or that has 
   for (time of formatTimes(Date.now() - 86_400_000)) await assertFailure(timed, /frozen: its timestamp/);
   for (time of [...formatTimes(Date.now()), 12_345]) await runTuvalo(...timed);
 
-  const keyText = await readFile(getPath("keys/tls.key"), "utf8");
-  await assertFailure(await configureFeeder("stateless.toml", url, "", 'state_file = "keys/tls.key"'), /may be frozen/);
-  assert.equal(await readFile(getPath("keys/tls.key"), "utf8"), keyText);
+  const keyText = await readFile(getPath("keys/storage.key"), "utf8");
+  await assertFailure(
+    await configureFeeder("stateless.toml", url, "", 'state_file = "keys/storage.key"'),
+    /may be frozen/,
+  );
+  assert.equal(await readFile(getPath("keys/storage.key"), "utf8"), keyText);
 });
 
 test("C19: a price that changed while no feeder ran counts only once it changes again", async (context) => {

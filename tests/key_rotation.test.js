@@ -67,7 +67,7 @@ async function startRotation(devnet, validator) {
 /** Leaves the node running with only the new key. Resolves to that key. */
 async function rotateKey(devnet, validator) {
   const key = await startRotation(devnet, validator);
-  const configPath = getPath(devnet, validator.index, "validator.toml");
+  const configPath = getPath(devnet, validator.index, "config.toml");
   await writeFile(configPath, (await readFile(configPath, "utf8")).replace(/^next_consensus_key_file.*$/m, ""));
   await installKey(devnet, validator);
   return key;
@@ -148,7 +148,7 @@ test("a verifier whose configuration lists a validator's tls.key admits it", asy
   const { devnet, validators } = await startDevnet(context, "--verifiers", 1);
   await devnet.runCommand("down");
   const keyLine = await runTuvalo("keygen", "--dir", getPath(devnet, 1, "keys"), "--only", "tls");
-  const configPath = join(devnet.directory, "verifier-1/verifier.toml");
+  const configPath = join(devnet.directory, "verifier-1/config.toml");
   await writeFile(configPath, (await readFile(configPath, "utf8")).replace(/^consensus_key.*$/m, keyLine));
   await devnet.runCommand("start");
   await waitForVerifier(validators[1]);

@@ -140,7 +140,7 @@ TEST(StakingTest, AnEmptyDiskFindsItsPeersAfterEveryGenesisKeyIsRotated) {
     const Path next_keys = cluster.get_path("next-keys-" + validator);
     run_tuvalo_to_success({"keygen", "--dir", next_keys, "--only", "consensus"});
     const Path key_path = next_keys / "consensus.key";
-    const PublicKey next_key =
+    const protocol::PublicKey next_key =
         require_value(launch::read_signing_key(key_path, launch::KeyKind::consensus)).get_public_key();
     run_request(cluster, index, {"stake", "update", "--consensus-key-file", key_path});
     // The others drop the old key as soon as the epoch is announced.

@@ -176,7 +176,7 @@ std::vector<Bytes> make_configuration_seeds() {
                 "client = '127.0.0.1:3'\nhttp = '127.0.0.1:4'\noperator = '127.0.0.1:5'\n"
                 "[lanes]\nfetch_delay_ms = 40\n",
        common + "listen = '127.0.0.1:1'\nmax_body_bytes = 100000000\n",
-       "listen = '127.0.0.1:1'\ntls_key_file = 'key'\n[[validators]]\ntls_key = '" + to_hex(Bytes(32)) + "'",
+       "listen = '127.0.0.1:1'\ntls_key_file = 'key'\n[[validators]]\nconsensus_key = '" + to_hex(Bytes(32)) + "'",
        launch::format_genesis(workspace.genesis), launch::format_descriptor(workspace.descriptor),
        statement::format_disclosure({.claim = {.message = "message"}})});
 }

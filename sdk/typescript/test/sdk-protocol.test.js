@@ -109,10 +109,11 @@ test("the session verifies, and proves three outcomes and a drop", () => {
   const getStates = () => orders.map((order) => order.progress.state);
   for (const { message } of findMessages("status"))
     if (message.certificate) verifier.verifyCertificate(message.certificate);
-  for (const { message } of findMessages("preconfirmation")) {
-    const leader = verifier.verifyPreconfirmation(message);
-    for (const { orderId } of message.orders)
-      tracker.addPromise(orderId, { state: "preconfirmed", leader }, { height: 0n, timeMs: 0 });
+  for (const { validator, message } of session) {
+    if (message.kind === "openRound") tracker.addOpenRound(validator, message);
+    if (message.kind !== "preconfirmation") continue;
+    const answer = { state: "preconfirmed", leader: verifier.verifyPreconfirmation(message), evidence: message };
+    for (const { orderId } of message.orders) tracker.addPromise(orderId, answer, validator);
   }
   assert.deepEqual(getStates(), Array(4).fill("preconfirmed"));
   for (const { message } of findMessages("provenUpdates")) {

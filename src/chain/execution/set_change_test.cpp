@@ -29,9 +29,9 @@ TEST_P(SetChangeTest, ANewConsensusKeyNeedsAProofFromVersion3) {
 TEST_P(SetChangeTest, ACandidatesKeyCannotBeClaimedFromVersion3) {
   fund(5, 10'000);
   ASSERT_EQ(run_request(5, make_join(5, 5, to_stake(10'000))), "ok");
-  for (const FixedBytes<32>& key : {make_descriptor(5).tls_key, make_descriptor(5).consensus_key}) {
+  for (const FixedBytes<32>& key : {make_descriptor(5).legacy_tls_key, make_descriptor(5).consensus_key}) {
     ValidatorDescriptor descriptor = make_descriptor(3);
-    descriptor.tls_key = key;
+    descriptor.legacy_tls_key = key;
     EXPECT_EQ(run_request(3, UpdateDescriptor{descriptor}) == "ok", is_version_2());
   }
 }
@@ -49,18 +49,56 @@ TEST_P(SetChangeTest, ARotatedValidatorIsAbsentUntilItIsSeenFromVersion3) {
   join(5, 10'000);
   for (const int index : {2, 3}) {
     ValidatorDescriptor descriptor = make_descriptor(index);
-    descriptor.tls_key = make_descriptor(index + 10).tls_key;
+    descriptor.legacy_tls_key = make_descriptor(index + 10).legacy_tls_key;
     EXPECT_EQ(run_request(index, UpdateDescriptor{descriptor}), "ok");
   }
   while (!chain.state.get_pending_epoch()) run_record(OracleReport{chain.time_ms, chain.prices}, make_consensus_key(2));
   chain.run_to_next_epoch();
-  ASSERT_EQ(chain.committee->find_validator(2)->tls_key, make_descriptor(12).tls_key);
+  ASSERT_EQ(chain.committee->find_validator(2)->legacy_tls_key, make_descriptor(12).legacy_tls_key);
   chain.absent = {2};
   chain.run_to_next_epoch();
-  EXPECT_EQ(chain.committee->find_validator(3)->tls_key, make_descriptor(is_version_2() ? 13 : 3).tls_key);
+  EXPECT_EQ(chain.committee->find_validator(3)->legacy_tls_key,
+            make_descriptor(is_version_2() ? 13 : 3).legacy_tls_key);
 }
 
 INSTANTIATE_TEST_SUITE_P(Versions, SetChangeTest, testing::Values(2, 3));
+
+Genesis remove_tls_keys(Genesis genesis) {
+  for (GenesisValidator& validator : genesis.validators) validator.descriptor.legacy_tls_key = {};
+  return genesis;
+}
+
+// The parameter is whether the genesis has TLS keys. Each test starts once the set has none.
+class SingleIdentityTest : public StakingTest, public testing::WithParamInterface<bool> {
+ protected:
+  SingleIdentityTest()
+      : StakingTest(latest_protocol_version,
+                    GetParam() ? make_staking_genesis() : remove_tls_keys(make_staking_genesis())) {
+    chain.run_to_next_epoch();
+  }
+};
+
+TEST_P(SingleIdentityTest, ADescriptorsTlsKeyIsNeitherStoredNorAChange) {
+  ValidatorDescriptor descriptor = make_descriptor(3);
+  descriptor.legacy_tls_key = make_descriptor(2).consensus_key;
+  EXPECT_EQ(run_request(3, UpdateDescriptor{descriptor}), "ok");
+  join(5, 10'000);
+  chain.run_to_next_epoch();
+  ASSERT_EQ(chain.committee->get_validators().size(), 6);
+  for (const ValidatorInfo& member : chain.committee->get_validators()) {
+    EXPECT_EQ(member.legacy_tls_key, FixedBytes<32>());
+    EXPECT_EQ(get_operator(member.index).descriptor.legacy_tls_key, FixedBytes<32>());
+  }
+}
+
+TEST_P(SingleIdentityTest, AnotherOperatorsConsensusKeyCannotBeNamed) {
+  EXPECT_THAT(run_request(3, UpdateDescriptor{make_descriptor(2)}), HasSubstr("proof of possession"));
+  const PublicKey operator_key = make_operator_key(3).get_public_key();
+  EXPECT_THAT(run_request(3, make_proven_descriptor("test", make_descriptor(2), operator_key, make_consensus_key(2))),
+              HasSubstr("belongs to validator 2"));
+}
+
+INSTANTIATE_TEST_SUITE_P(Genesis, SingleIdentityTest, testing::Bool());
 
 }  // namespace
 }  // namespace tuvalo::execution

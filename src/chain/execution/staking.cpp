@@ -54,10 +54,15 @@ Result<> check_key_proof(const ConsensusKeyProof& proof, const GenesisValidator&
   return make_error("the proof of possession of consensus_key is invalid");
 }
 
+// A descriptor file of release 0.5.0 has one, and its signatures cover it.
+ValidatorDescriptor remove_tls_key(ValidatorDescriptor descriptor) {
+  descriptor.legacy_tls_key = {};
+  return descriptor;
+}
+
 // Whether the node must switch keys or addresses, after which its earlier signs of life say nothing.
 bool has_new_identity(const ValidatorInfo& previous, const ValidatorInfo& current) {
-  return previous.consensus_key != current.consensus_key || previous.tls_key != current.tls_key ||
-         previous.addresses != current.addresses;
+  return previous.consensus_key != current.consensus_key || previous.addresses != current.addresses;
 }
 
 }  // namespace
@@ -100,29 +105,24 @@ Result<> Staking::check_descriptor(const Operator& owner, const ValidatorDescrip
   TUVALO_TRY(validate_descriptor(descriptor));
   for (const AccountId& id : operator_ids_) {
     const Operator& other = operators_.at(id);
-    if (&other != &owner && (other.descriptor.consensus_key == descriptor.consensus_key ||
-                             other.descriptor.tls_key == descriptor.tls_key)) {
-      return make_error("the consensus key or TLS key belongs to validator {}", *other.index);
+    if (&other != &owner && other.descriptor.consensus_key == descriptor.consensus_key) {
+      return make_error("the consensus key belongs to validator {}", *other.index);
     }
   }
   return {};
 }
 
-// A key of either kind that another operator uses or has asked for would block that operator's change or admission.
+// A key that another operator uses or has asked for would block that operator's change or admission.
 Result<> Staking::check_new_descriptor(const Operator& owner, const ValidatorDescriptor& descriptor,
                                        const Committee& committee) const {
   TUVALO_TRY(check_descriptor(owner, descriptor));
   if (committee.get_version() < key_proof_version) return {};
-  const auto shares_key = [&](const auto& other) {
-    return std::ranges::any_of(std::array{other.consensus_key, other.tls_key}, [&](const FixedBytes<32>& key) {
-      return key == descriptor.consensus_key || key == descriptor.tls_key;
-    });
-  };
+  const auto shares_key = [&](const auto& other) { return other.consensus_key == descriptor.consensus_key; };
   for (const auto& [id, other] : operators_) {
     if (&other == &owner || other.status == ValidatorStatus::none) continue;
     const ValidatorInfo* member = other.index ? committee.find_validator(*other.index) : nullptr;
     if (shares_key(other.descriptor) || (member != nullptr && shares_key(*member))) {
-      return make_error("the consensus key or TLS key belongs to operator {}", to_hex(id));
+      return make_error("the consensus key belongs to operator {}", to_hex(id));
     }
   }
   return {};
@@ -149,7 +149,7 @@ Result<> Staking::add_candidate(const PublicKey& key, const Join& join, StakingC
   }
   TUVALO_TRY(move_to_bond(entry, join.amount));
   entry.status = ValidatorStatus::candidate;
-  entry.descriptor = join.descriptor;
+  entry.descriptor = remove_tls_key(join.descriptor);
   report(context, StakingEventKind::joined, key, entry, join.amount);
   return {};
 }
@@ -201,7 +201,7 @@ Result<> Staking::set_descriptor(const PublicKey& key, const ValidatorDescriptor
   Operator& entry = get_operator(key);
   TUVALO_TRY(check_bonded(entry));
   TUVALO_TRY(check_new_descriptor(entry, descriptor, context.committee));
-  entry.descriptor = descriptor;
+  entry.descriptor = remove_tls_key(descriptor);
   report(context, StakingEventKind::descriptor_updated, key, entry);
   return {};
 }
@@ -307,7 +307,7 @@ std::vector<ValidatorInfo> Staking::select_next_validators(const StakingContext&
   for (const AccountId& id : operator_ids_) {
     const Operator& entry = operators_.at(id);
     if (entry.status == ValidatorStatus::active) {
-      input.requested.push_back(make_validator_info(*entry.index, entry.descriptor, entry.bond));
+      input.requested.push_back(make_validator_info(*entry.index, remove_tls_key(entry.descriptor), entry.bond));
     }
     if (entry.status == ValidatorStatus::left) input.leaving.push_back(*entry.index);
     if (is_present(entry, context.height)) input.present.push_back(*entry.index);
@@ -346,6 +346,7 @@ void Staking::delay_releases(uint64_t block_count) {
 
 void Staking::start_epoch(const Committee& previous, StakingContext& context) {
   for (auto& [id, entry] : operators_) {
+    entry.descriptor = remove_tls_key(entry.descriptor);  // of a genesis or a migrated state
     entry.present_block_count = 0;
     const Stake voting_stake = entry.index ? context.committee.get_stake(*entry.index) : Stake();
     if (const ValidatorInfo* member = entry.index ? context.committee.find_validator(*entry.index) : nullptr) {

@@ -20,7 +20,9 @@ inline Genesis make_staking_genesis() {
 
 class StakingTest : public testing::Test {
  protected:
-  explicit StakingTest(ProtocolVersion version = latest_protocol_version) : chain(make_staking_genesis(), version) {}
+  explicit StakingTest(ProtocolVersion version = latest_protocol_version,
+                       const Genesis& genesis = make_staking_genesis())
+      : chain(genesis, version) {}
 
   static AccountId get_id(uint64_t index) {
     return crypto::derive_account_id(make_operator_key(index).get_public_key());

@@ -81,7 +81,7 @@ struct StakingView {
   protocol::ValidatorDescriptor get_descriptor_in_force(const Operator& entry) const {
     const protocol::ValidatorInfo* member = find_member(entry);
     if (member == nullptr) return entry.descriptor;
-    return {entry.descriptor.name, member->consensus_key, member->tls_key, member->addresses};
+    return {entry.descriptor.name, member->consensus_key, entry.descriptor.legacy_tls_key, member->addresses};
   }
 };
 

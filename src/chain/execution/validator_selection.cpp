@@ -32,9 +32,9 @@ Tally count_stake(const Members& members) {
 }
 
 bool has_distinct_keys(const Members& members) {
-  std::set<FixedBytes<32>> keys;
-  for (const auto& [index, member] : members) keys.insert({member.info.consensus_key, member.info.tls_key});
-  return keys.size() == 2 * members.size();
+  std::set<PublicKey> keys;
+  for (const auto& [index, member] : members) keys.insert(member.info.consensus_key);
+  return keys.size() == members.size();
 }
 
 // Replaces or removes one member, unless that endangers the quorum. Returns whether it did.
@@ -96,6 +96,7 @@ std::vector<ValidatorInfo> select_validators(const SelectionInput& input) {
   Members members;
   for (const ValidatorInfo& member : input.current) {
     members[member.index] = {member, std::ranges::count(input.present, member.index) > 0};
+    members[member.index].info.legacy_tls_key = {};
   }
   const bool is_version_1 = input.version == first_protocol_version;
   const bool has_stakeless_entry =

@@ -21,7 +21,11 @@ void bind_validator(TomlSchema& schema, protocol::GenesisValidator& validator) {
   schema.require("stake_micro_usd", validator.stake);
   schema.require("operator_key", validator.operator_key);
   schema.require("consensus_key", descriptor.consensus_key);
-  schema.require("tls_key", descriptor.tls_key);
+  // Only files of releases up to 0.5.0 have it, and their hashes cover it.
+  auto tls_key =
+      descriptor.legacy_tls_key != FixedBytes<32>() ? std::optional(descriptor.legacy_tls_key) : std::nullopt;
+  schema.bind("tls_key", tls_key);
+  descriptor.legacy_tls_key = tls_key.value_or(FixedBytes<32>());
   schema.require("peer_address", descriptor.addresses.peer);
   schema.require("sync_address", descriptor.addresses.sync);
   schema.require("client_address", descriptor.addresses.client);
@@ -141,8 +145,8 @@ Result<SignedDescriptor> sign_descriptor(const DescriptorOptions& options) {
   const ValidatorKeys keys = TUVALO_TRY(read_validator_keys(options.key_directory));
   const crypto::SigningKey operator_key =
       TUVALO_TRY(read_signing_key(get_key_path(options.key_directory, KeyKind::staking), KeyKind::staking));
-  const protocol::ValidatorDescriptor descriptor{options.validator_name, keys.consensus_key.get_public_key(),
-                                                 keys.tls_identity.certificate.public_key, options.addresses};
+  const protocol::ValidatorDescriptor descriptor{
+      options.validator_name, keys.consensus_key.get_public_key(), {}, options.addresses};
   TUVALO_TRY(protocol::validate_descriptor(descriptor));
   TUVALO_TRY(validate_addresses(descriptor));
   if (options.stake == protocol::Stake{}) return make_error("the stake must be positive");
@@ -189,6 +193,7 @@ Result<Genesis> assemble_genesis(const Path& chain_file, const std::vector<Path>
     }
   }
   for (const auto& [name, validator] : validators_by_name) genesis.validators.push_back(validator);
+  for (protocol::GenesisValidator& validator : genesis.validators) validator.descriptor.legacy_tls_key = {};
   TUVALO_TRY(validate_genesis_and_markets(genesis));
   for (const protocol::GenesisValidator& validator : genesis.validators)
     TUVALO_TRY(validate_addresses(validator.descriptor));

@@ -16,7 +16,7 @@ std::string format_key(KeyKind kind, const FixedBytes<32>& secret) {
 }  // namespace
 
 Result<KeyKind> parse_key_kind(std::string_view name) {
-  for (const KeyKind kind : key_kinds) {
+  for (const KeyKind kind : {KeyKind::consensus, KeyKind::tls, KeyKind::storage, KeyKind::staking}) {
     if (get_name(kind) == name) return kind;
   }
   return make_error("unknown key kind \"{}\"; expected consensus, tls, storage or staking", name);
@@ -30,7 +30,8 @@ Result<> create_key_file(const Path& path, KeyKind kind, crypto::RandomSource& r
 }
 
 Result<> create_key_directory(const Path& directory, crypto::RandomSource& random) {
-  for (const KeyKind kind : key_kinds) TUVALO_TRY(create_key_file(get_key_path(directory, kind), kind, random));
+  for (const KeyKind kind : validator_key_kinds)
+    TUVALO_TRY(create_key_file(get_key_path(directory, kind), kind, random));
   return create_text_file(get_token_path(directory), to_hex(random.generate_bytes<32>()) + "\n",
                           FileAccess::owner_only);
 }
@@ -68,10 +69,8 @@ Result<std::string> read_token_file(const Path& path) {
 
 Result<ValidatorKeys> read_validator_keys(const Path& directory) {
   auto consensus_key = TUVALO_TRY(read_signing_key(get_key_path(directory, KeyKind::consensus), KeyKind::consensus));
-  auto tls_identity = TUVALO_TRY(read_tls_identity(get_key_path(directory, KeyKind::tls)));
   auto storage_key = TUVALO_TRY(read_key_file(get_key_path(directory, KeyKind::storage), KeyKind::storage));
-  return ValidatorKeys{consensus_key, tls_identity, storage_key,
-                       TUVALO_TRY(read_token_file(get_token_path(directory)))};
+  return ValidatorKeys{consensus_key, storage_key, TUVALO_TRY(read_token_file(get_token_path(directory)))};
 }
 
 }  // namespace tuvalo::launch

@@ -4,16 +4,17 @@
 
 #include "crypto/random.hpp"
 #include "launch/text_file.hpp"
-#include "net/network.hpp"
+#include "net/certificate.hpp"
 #include "protocol/trading.hpp"
 #include "protocol/types.hpp"
 
 namespace tuvalo::launch {
 
-// consensus signs votes and records, tls identifies a node to its peers, storage encrypts private state at rest, and
-// staking is the operator key, which signs staking and governance operations and which no node needs.
+// consensus signs votes and records and identifies a validator, tls identifies a verifier, storage encrypts private
+// state at rest, and staking is the operator key, which signs staking and governance operations and which no node
+// needs.
 TUVALO_NAMED_ENUM(KeyKind, consensus, tls, storage, staking)
-inline constexpr std::array key_kinds{KeyKind::consensus, KeyKind::tls, KeyKind::storage, KeyKind::staking};
+inline constexpr std::array validator_key_kinds{KeyKind::consensus, KeyKind::storage, KeyKind::staking};
 [[nodiscard]] Result<KeyKind> parse_key_kind(std::string_view name);
 
 // `directory`/KIND.key
@@ -23,7 +24,7 @@ Path get_token_path(const Path& directory);
 
 // Neither overwrites a file.
 [[nodiscard]] Result<> create_key_file(const Path& path, KeyKind kind, crypto::RandomSource& random);
-// Creates a key of every kind and the bearer token of the operator interface.
+// Creates a validator's keys and the bearer token of the operator interface.
 [[nodiscard]] Result<> create_key_directory(const Path& directory, crypto::RandomSource& random);
 
 [[nodiscard]] Result<crypto::SecretKey> read_key_file(const Path& path, KeyKind kind);
@@ -34,7 +35,6 @@ Path get_token_path(const Path& directory);
 // What a validator process holds.
 struct ValidatorKeys {
   crypto::SigningKey consensus_key;
-  net::TlsIdentity tls_identity;
   crypto::SecretKey storage_key;
   std::string operator_token;
 };

@@ -50,8 +50,8 @@ Result<CommitteePtr> Committee::create(const ChainId& chain_id, EpochInfo info) 
     if (validator.stake.value > max_total_stake - total_stake.value) {
       return make_error("stake {} of validator {} takes the total past 2^60", validator.stake, validator.index);
     }
-    if (!keys.insert(validator.consensus_key).second || !keys.insert(validator.tls_key).second) {
-      return make_error("validator {} repeats a consensus key or TLS key", validator.index);
+    if (!keys.insert(validator.consensus_key).second) {
+      return make_error("validator {} repeats a consensus key", validator.index);
     }
     total_stake += validator.stake;
   }

@@ -25,9 +25,9 @@ struct ValidatorInfo {
   std::string name;
   Stake stake;
   PublicKey consensus_key{};
-  FixedBytes<32> tls_key{};
+  FixedBytes<32> legacy_tls_key{};  // see ValidatorDescriptor
   ValidatorAddresses addresses;
-  TUVALO_FIELDS(index, name, stake, consensus_key, tls_key, addresses)
+  TUVALO_FIELDS(index, name, stake, consensus_key, legacy_tls_key, addresses)
   bool operator==(const ValidatorInfo&) const = default;
 };
 

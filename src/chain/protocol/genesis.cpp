@@ -105,7 +105,7 @@ Result<> validate_parameters(const ChainParameters& parameters) {
 Result<> validate_descriptor(const ValidatorDescriptor& descriptor) {
   TUVALO_TRY(check_text("name", descriptor.name, 1, max_name_bytes));
   if (!crypto::is_valid_public_key(descriptor.consensus_key)) return make_error("consensus_key is not a BIP-340 key");
-  if (descriptor.tls_key == descriptor.consensus_key) return make_error("tls_key equals consensus_key");
+  if (descriptor.legacy_tls_key == descriptor.consensus_key) return make_error("tls_key equals consensus_key");
   const ValidatorAddresses& addresses = descriptor.addresses;
   TUVALO_TRY(check_text("the peer address", addresses.peer, 0, max_address_bytes));
   TUVALO_TRY(check_text("the sync address", addresses.sync, 0, max_address_bytes));
@@ -119,7 +119,7 @@ Result<> validate_genesis(const Genesis& genesis) {
 }
 
 ValidatorInfo make_validator_info(ValidatorIndex index, const ValidatorDescriptor& descriptor, Stake stake) {
-  return {index, descriptor.name, stake, descriptor.consensus_key, descriptor.tls_key, descriptor.addresses};
+  return {index, descriptor.name, stake, descriptor.consensus_key, descriptor.legacy_tls_key, descriptor.addresses};
 }
 
 Result<CommitteePtr> create_genesis_committee(const Genesis& genesis) {

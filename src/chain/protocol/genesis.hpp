@@ -38,9 +38,10 @@ struct ChainParameters {
 struct ValidatorDescriptor {
   std::string name;
   PublicKey consensus_key{};
-  FixedBytes<32> tls_key{};
+  // Zero, except in chains launched before protocol version 4, until that version. It authenticates nothing.
+  FixedBytes<32> legacy_tls_key{};
   ValidatorAddresses addresses;
-  TUVALO_FIELDS(name, consensus_key, tls_key, addresses)
+  TUVALO_FIELDS(name, consensus_key, legacy_tls_key, addresses)
   bool operator==(const ValidatorDescriptor&) const = default;
 };
 

@@ -14,17 +14,12 @@ TEST(SupportedVersion, TwoSidesNeedOneCommonVersion) {
 }
 
 TEST(SupportedVersion, AMismatchNamesBothVersions) {
-  EXPECT_EQ(check_version_range({5, 6}).error().message,
-            "the other side speaks protocol versions 5 to 6, and this node speaks version 4");
-  EXPECT_EQ(check_version_range({2, 3}).error().message,
-            "the other side speaks protocol versions 2 to 3, and this node speaks version 4");
-  EXPECT_EQ(check_version_range({1, 0}).error().message,
-            "the other side speaks protocol version 1, and this node speaks version 4");
-}
-
-TEST(SupportedVersion, AnEmptyFirstFrameIsRefused) {
-  EXPECT_EQ(check_version_greeting({}).error().message,
-            "the other side states no protocol version, and this node speaks version 4");
+  const std::string own_version = fmt::format(", and this node speaks version {}", latest_protocol_version);
+  EXPECT_EQ(check_version_range({8, 9}).error().message,
+            "the other side speaks protocol versions 8 to 9" + own_version);
+  EXPECT_EQ(check_version_range({2, 2}).error().message, "the other side speaks protocol version 2" + own_version);
+  EXPECT_EQ(check_version_range({1, 0}).error().message, "the other side speaks protocol version 1" + own_version);
+  EXPECT_EQ(check_version_greeting({}).error().message, "the other side states no protocol version" + own_version);
 }
 
 }  // namespace

@@ -28,7 +28,7 @@ void add_keygen_command(Command& root) {
   auto& options = command.create_state<Options>();
   command.add_option("--dir", options.directory, "The key directory; no file in it is overwritten").require();
   command.add_option("--only", "KIND", options.kind, launch::parse_key_kind,
-                     "One key: consensus, tls, storage or staking");
+                     "One key: consensus, storage or staking, or tls for a verifier");
   command.add_option("--show", options.is_show_only, "Create nothing; print the public keys of existing files");
   command.run = [&]() -> Result<> {
     if (!options.is_show_only) {
@@ -37,11 +37,12 @@ void add_keygen_command(Command& root) {
                      ? launch::create_key_file(get_key_path(options.directory, *options.kind), *options.kind, random)
                      : launch::create_key_directory(options.directory, random));
     }
-    for (const KeyKind kind : launch::key_kinds) {
+    if (options.kind) return print_public_key(get_key_path(options.directory, *options.kind), *options.kind);
+    for (const KeyKind kind : launch::validator_key_kinds) {
       const Path path = get_key_path(options.directory, kind);
       std::error_code ignored;
-      const bool is_offline = !options.kind && kind == KeyKind::staking && !exists(path, ignored);
-      if (kind == options.kind.value_or(kind) && !is_offline) TUVALO_TRY(print_public_key(path, kind));
+      const bool is_offline = kind == KeyKind::staking && !exists(path, ignored);
+      if (!is_offline) TUVALO_TRY(print_public_key(path, kind));
     }
     return {};
   };

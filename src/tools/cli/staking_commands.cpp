@@ -160,17 +160,16 @@ Result<crypto::SigningKey> find_consensus_key(const Path& key_directory, const P
 void add_update_command(Command& group) {
   struct Changes {
     std::optional<std::string> name, peer, sync, client, http;
-    std::optional<FixedBytes<32>> consensus_key, tls_key;
+    std::optional<FixedBytes<32>> consensus_key;
     std::optional<Path> consensus_key_file;
     const RequestOptions* request_options = nullptr;
   };
-  Command& command = group.add_command("update", "Rotate a key, or change an address or the name");
+  Command& command = group.add_command("update", "Rotate the consensus key, or change an address or the name");
   auto& changes = command.create_state<Changes>();
   command.add_option("--name", changes.name, "The new public name");
   command.add_option("--consensus-key", "HEX", changes.consensus_key, parse_fixed_hex<32>,
                      "The new public key, of next-keys/consensus.key");
   command.add_option("--consensus-key-file", changes.consensus_key_file, "The new key's file, if it is elsewhere");
-  command.add_option("--tls-key", "HEX", changes.tls_key, parse_fixed_hex<32>, "The new public key");
   command.add_option("--peer-address", "HOST:PORT", changes.peer, check_address, "For consensus");
   command.add_option("--sync-address", "HOST:PORT", changes.sync, check_address, "For catch-up");
   command.add_option("--client-address", "HOST:PORT", changes.client, check_address, "For traders");
@@ -189,7 +188,7 @@ void add_update_command(Command& group) {
         const ValidatorDescriptor updated{
             changes.name.value_or(old.name),
             changes.consensus_key.value_or(old.consensus_key),
-            changes.tls_key.value_or(old.tls_key),
+            old.legacy_tls_key,
             {changes.peer.value_or(old.addresses.peer), changes.sync.value_or(old.addresses.sync),
              changes.client.value_or(old.addresses.client), changes.http.value_or(old.addresses.http)}};
         if (updated == old) return make_error("the options change nothing");

@@ -102,7 +102,7 @@ TEST_F(IngressTest, NamesWhatIsWrongWithTheFirstMessage) {
   EXPECT_EQ(get_reason({0xff, 1}), "malformed_message");
   EXPECT_EQ(get_reason({}), "malformed_message");
   EXPECT_EQ(get_reason(encode(TraderMessage(Submit{}))), "malformed_message");
-  for (const VersionRange versions : {VersionRange{1, 0}, {2, 2}, {2, 3}})
+  for (const VersionRange versions : {VersionRange{1, 0}, {2, 2}, {2, oldest_wire_version - 1}})
     EXPECT_EQ(get_reason(encode(TraderMessage(Hello{versions, chain.chain_id}))), "unsupported_version");
   EXPECT_EQ(get_reason(encode(TraderMessage(Hello{}))), "wrong_chain");
   EXPECT_EQ(validator.ingress->get_statistics().connection_count, 1);

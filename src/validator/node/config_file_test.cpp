@@ -64,7 +64,7 @@ TEST_F(ConfigFileTest, CommentedKeysOfTheValidatorExampleShowTheDefaults) {
 TEST_F(ConfigFileTest, ReadsTheVerifierExample) {
   const VerifierConfig config = require_value(read_verifier_config(write_example("verifier.toml", true)));
   EXPECT_EQ(config.thread_count, 8);
-  EXPECT_EQ(config.validators.at(0).consensus_key, crypto::PublicKey());
+  EXPECT_EQ(config.validators.at(0).consensus_key, genesis.compute_chain_id());
 }
 
 TEST_F(ConfigFileTest, ReadsTheLogLevelInAnyLetterCase) {

@@ -100,7 +100,6 @@ json::object describe_proposal(const Proposal& proposal) {
 json::object describe_identity(const ValidatorDescriptor& descriptor) {
   const ValidatorAddresses& addresses = descriptor.addresses;
   return {{"consensus_key", to_hex(descriptor.consensus_key)},
-          {"tls_key", to_hex(descriptor.tls_key)},
           {"addresses", json::object{{"peer", addresses.peer},
                                      {"sync", addresses.sync},
                                      {"client", addresses.client},

@@ -19,7 +19,8 @@ import { MarketParameters } from "./trading.js";
 
 const validatorIdentity = {
   consensusKey: bytes32,
-  tlsKey: bytes32,
+  /** Zero from protocol version 4. It authenticates nothing. */
+  legacyTlsKey: bytes32,
   addresses: struct({ peer: string, sync: string, client: string, http: string }),
 };
 

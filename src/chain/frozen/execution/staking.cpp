@@ -56,7 +56,7 @@ Result<> check_key_proof(const ConsensusKeyProof& proof, const GenesisValidator&
 
 // Whether the node must switch keys or addresses, after which its earlier signs of life say nothing.
 bool has_new_identity(const ValidatorInfo& previous, const ValidatorInfo& current) {
-  return previous.consensus_key != current.consensus_key || previous.tls_key != current.tls_key ||
+  return previous.consensus_key != current.consensus_key || previous.legacy_tls_key != current.legacy_tls_key ||
          previous.addresses != current.addresses;
 }
 
@@ -101,7 +101,7 @@ Result<> Staking::check_descriptor(const Operator& owner, const ValidatorDescrip
   for (const AccountId& id : operator_ids_) {
     const Operator& other = operators_.at(id);
     if (&other != &owner && (other.descriptor.consensus_key == descriptor.consensus_key ||
-                             other.descriptor.tls_key == descriptor.tls_key)) {
+                             other.descriptor.legacy_tls_key == descriptor.legacy_tls_key)) {
       return make_error("the consensus key or TLS key belongs to validator {}", *other.index);
     }
   }
@@ -114,8 +114,8 @@ Result<> Staking::check_new_descriptor(const Operator& owner, const ValidatorDes
   TUVALO_TRY(check_descriptor(owner, descriptor));
   if (committee.get_version() < key_proof_version) return {};
   const auto shares_key = [&](const auto& other) {
-    return std::ranges::any_of(std::array{other.consensus_key, other.tls_key}, [&](const FixedBytes<32>& key) {
-      return key == descriptor.consensus_key || key == descriptor.tls_key;
+    return std::ranges::any_of(std::array{other.consensus_key, other.legacy_tls_key}, [&](const FixedBytes<32>& key) {
+      return key == descriptor.consensus_key || key == descriptor.legacy_tls_key;
     });
   };
   for (const auto& [id, other] : operators_) {

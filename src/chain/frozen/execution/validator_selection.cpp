@@ -33,7 +33,7 @@ Tally count_stake(const Members& members) {
 
 bool has_distinct_keys(const Members& members) {
   std::set<FixedBytes<32>> keys;
-  for (const auto& [index, member] : members) keys.insert({member.info.consensus_key, member.info.tls_key});
+  for (const auto& [index, member] : members) keys.insert({member.info.consensus_key, member.info.legacy_tls_key});
   return keys.size() == 2 * members.size();
 }
 
