@@ -319,7 +319,7 @@ TEST_F(LeakTest, NothingThatAnOutsiderCanGetHoldsAMarkedValue) {
 TEST(OutsiderTest, AKeyOutsideTheValidatorSetGetsNoFrameFromAValidator) {
   const Cluster cluster({"--traders", "2"});
   const protocol::ValidatorDescriptor& validator = cluster.get_devnet().genesis.validators[0].descriptor;
-  std::atomic<int> closed_count = 0;
+  std::atomic<size_t> closed_count = 0;
   std::atomic<int> frame_count = 0;
   net::SystemRuntime runtime;
   net::Loop& loop = runtime.create_loop("outsider", net::Priority::normal);

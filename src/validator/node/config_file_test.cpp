@@ -62,6 +62,7 @@ TEST_F(ConfigFileTest, CommentedKeysOfTheValidatorExampleShowTheDefaults) {
 }
 
 TEST_F(ConfigFileTest, ReadsTheVerifierExample) {
+  require_value(launch::create_key_file(root / "keys/tls.key", launch::KeyKind::tls, random));
   const VerifierConfig config = require_value(read_verifier_config(write_example("verifier.toml", true)));
   EXPECT_EQ(config.thread_count, 8);
   EXPECT_EQ(config.validators.at(0).consensus_key, genesis.compute_chain_id());
