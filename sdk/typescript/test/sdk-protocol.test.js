@@ -70,7 +70,7 @@ test("every frame encodes to itself, and no shorter or longer one decodes", () =
     for (const size of frame.keys()) assert.throws(() => decode(ValidatorMessage, frame.subarray(0, size)), CodecError);
   }
   assert.throws(() => decode(ValidatorMessage, hexToBytes("02ffffffff")), /the input ends/);
-  assert.throws(() => decode(ValidatorMessage, hexToBytes("12")), /an index below 18, not 18/);
+  assert.throws(() => decode(ValidatorMessage, hexToBytes("11")), /an index below 17, not 17/);
 });
 
 test("a value outside its field's range is refused, naming the field", () => {
