@@ -103,12 +103,12 @@ Result<> Exchange::check_market_state(MarketId market, protocol::MarketState mar
   return check_state_change(state_->markets[market], market_state, settlement_price);
 }
 
-void Exchange::begin_block(uint64_t height, uint64_t time_ms) {
+void Exchange::begin_block(uint64_t height, uint64_t time_ms, const CascadeLimits& limits) {
   TUVALO_ASSERT(height >= state_->height && time_ms >= state_->time_ms);
   set_height(*state_, height);
   state_->time_ms = time_ms;
   ++state_->block_count;
-  state_->budget = {};
+  state_->budget = {limits};
   for (Market& market : state_->markets) update_mark_trust(*state_, market);
   expire_rankings(*state_);
   state_->events.clear();

@@ -10,6 +10,7 @@
 #include <memory>
 #include <span>
 
+#include "exchange/limits.hpp"
 #include "protocol/trading.hpp"
 
 namespace tuvalo::exchange {
@@ -42,6 +43,15 @@ struct Totals {
   bool operator==(const Totals&) const = default;
 };
 
+// The work of one block on the groups at risk. A chain always uses these values. Smaller ones let a small state
+// reach every path of a long cascade.
+struct CascadeLimits {
+  int64_t discovery_work = discovery_work_per_block;
+  int64_t review_work = review_work_per_block;
+  int64_t liquidation_work = liquidation_work_per_block;
+  int64_t liquidation_steps = liquidation_match_steps_per_block;
+};
+
 // Returns an error that names the first invalid field.
 [[nodiscard]] Result<> validate_market_parameters(const protocol::MarketParameters& parameters);
 
@@ -69,8 +79,8 @@ class Exchange {
   [[nodiscard]] Result<> check_market_state(protocol::MarketId market, protocol::MarketState market_state,
                                             protocol::Price settlement_price) const;
 
-  // Discards the previous block's events and fires expired dead-man switches. No argument may decrease.
-  void begin_block(uint64_t height, uint64_t time_ms);
+  // Discards the previous block's events and fires expired dead-man switches. `height` and `time_ms` never decrease.
+  void begin_block(uint64_t height, uint64_t time_ms, const CascadeLimits& limits = {});
   // Does a bounded amount of funding, liquidation and trigger work. The rest waits for the next block.
   void end_block();
 

@@ -130,14 +130,11 @@ void advance_marks(State& state, int64_t step) {
 // Finds the accounts whose review level lies within the move. Returns false if the block's budget ran out first.
 bool discover_closing_accounts(State& state) {
   const MarkMove& move = state.move;
-  return discover_accounts(
-      state,
-      [&](const Market& market, Side side) {
-        const int64_t ticks_left = market.move_ticks - compute_moved_ticks(market, move.step, move.step_count);
-        return market.get_review_level(side) - compute_funding_drift(market.move_funding) +
-               std::min<int64_t>(get_sign(side) * ticks_left, 0) * market.parameters.tick_lot_value;
-      },
-      [&](AccountIndex account) { check_account(state, account); });
+  return discover_accounts(state, [&](const Market& market, Side side) {
+    const int64_t ticks_left = market.move_ticks - compute_moved_ticks(market, move.step, move.step_count);
+    return market.get_review_level(side) - compute_funding_drift(market.move_funding) +
+           std::min<int64_t>(get_sign(side) * ticks_left, 0) * market.parameters.tick_lot_value;
+  });
 }
 
 void close_account(State& state, AccountIndex index) {
@@ -154,9 +151,10 @@ void close_account(State& state, AccountIndex index) {
 // Returns false if the block's budget ran out before the move's last step.
 bool continue_move(State& state) {
   MarkMove& move = state.move;
-  check_changed_accounts(state);
   const int64_t last_step = find_last_step(state);
-  if (last_step > move.step && !discover_closing_accounts(state)) return false;
+  const bool is_discovered = last_step == move.step || discover_closing_accounts(state);
+  check_changed_accounts(state);
+  if (!is_discovered) return false;
   AccountPrefetcher prefetcher(state);
   while (!move.closing_queue.empty() && move.closing_queue.begin()->first < last_step) {
     if (!state.budget.can_liquidate()) return false;

@@ -17,7 +17,8 @@ constexpr int steps_per_seed = 1'200;
 
 class Comparison {
  public:
-  Comparison(uint64_t seed, Bug bug) : source_(seed), model_(add_markets(), account_count, bug) {
+  Comparison(uint64_t seed, Bug bug)
+      : source_(seed), model_(add_markets(), account_count, bug), has_tight_limits_(seed % 2 == 1) {
     for (AccountIndex account = 0; account < account_count; ++account) engine_.add_account();
     engine_.begin_block(height_, time_ms_);
     model_.begin_block(height_, time_ms_);
@@ -128,8 +129,11 @@ class Comparison {
 
     height_ += source_.pick({1, 1, 1, 1, 13, 40});
     time_ms_ += source_.draw_chance(5) ? 3'600'000 - time_ms_ % 3'600'000 : source_.pick({0, 50, 50, 50, 900, 5'000});
-    engine_.begin_block(height_, time_ms_);
-    model_.begin_block(height_, time_ms_);
+    CascadeLimits limits;
+    if (has_tight_limits_) limits = {source_.draw(1, 9), source_.draw(1, 9), source_.draw(8, 40), source_.draw(1, 5)};
+    engine_.begin_block(height_, time_ms_, limits);
+    model_.begin_block(height_, time_ms_,
+                       {limits.discovery_work, limits.review_work, limits.liquidation_work, limits.liquidation_steps});
     event_count_ = 0;
     for (MarketId market = 0; market < market_count; ++market) {
       const Price price = engine_.get_market_status(market).oracle_price;
@@ -177,13 +181,20 @@ class Comparison {
     std::array<int64_t, market_count> net_sizes{};
     for (AccountIndex account = 0; account < account_count; ++account) {
       AccountView view = engine_.get_account_view(account);
+      bool has_model_marks = true;
       for (const PositionView& position : std::exchange(view.positions, {})) {
+        has_model_marks &= position.mark_price.value == model_.get_mark(position.market);
         net_sizes[position.market] += position.size.value;
         const reference::Holding& holding = model_.get_holding(account, position.market);
         if (holding.size != position.size.value || reference::to_money(holding.margin) != position.isolated_margin)
           return make_error("a position of account {} differs", account);
       }
-      if (view != model_.get_view(account)) return make_error("the view of account {} differs", account);
+      // While a mark lags, the engine's view uses the report, and the model's the mark.
+      const AccountView expected = model_.get_view(account);
+      if (has_model_marks ? view != expected
+                          : view.withdrawable != expected.withdrawable || view.open_orders != expected.open_orders)
+        return make_error("the view of account {} differs", account);
+      if (model_.has_negative_equity(account)) return make_error("a group of account {} has negative equity", account);
       if (view.balance != reference::to_money(settled_[account]))
         return make_error("the events of account {} do not sum to its balance", account);
     }
@@ -200,6 +211,7 @@ class Comparison {
   StepSource source_;
   Exchange engine_;
   reference::Model model_;
+  bool has_tight_limits_;  // Moves and liquidations then take many blocks.
   std::array<reference::Integer, account_count> settled_;
   size_t event_count_ = 0;
   uint64_t height_ = 0;

@@ -101,8 +101,7 @@ void review_account(State& state, AccountIndex index) {
   if (!is_under_water) cancel_unbacked_orders(state, index);
 }
 
-bool discover_side(State& state, Market& market, Side side, int64_t level,
-                   absl::FunctionRef<void(AccountIndex)> on_queued) {
+bool discover_side(State& state, Market& market, Side side, int64_t level) {
   auto& index = market.review_index[side];
   int64_t& work = state.budget.discovery_work;
   AccountPrefetcher prefetcher(state, market.id);
@@ -111,9 +110,7 @@ bool discover_side(State& state, Market& market, Side side, int64_t level,
     prefetcher.advance(entry, index.end(), &RankedAccount::second);
     Account& account = state.accounts[entry->second];
     account.positions.find(market.id)->review_level = no_level;
-    if (!state.add_to_review_queue(entry->second)) continue;
-    work -= account.open_position_count;
-    on_queued(entry->second);
+    if (state.add_to_review_queue(entry->second)) work -= account.open_position_count;
   }
   index.erase(index.begin(), entry);
   return index.empty() || index.begin()->first <= level;
@@ -121,27 +118,26 @@ bool discover_side(State& state, Market& market, Side side, int64_t level,
 
 }  // namespace
 
-bool discover_accounts(State& state, absl::FunctionRef<int64_t(const Market&, Side)> get_level,
-                       absl::FunctionRef<void(AccountIndex)> on_queued) {
+bool discover_accounts(State& state, absl::FunctionRef<int64_t(const Market&, Side)> get_level) {
   for (Market& market : state.markets) {
     if (!market.is_fresh(state.time_ms)) continue;
     for (const Side side : both_sides) {
-      if (!discover_side(state, market, side, get_level(market, side), on_queued)) return false;
+      if (!discover_side(state, market, side, get_level(market, side))) return false;
     }
   }
   return true;
 }
 
 bool review_accounts(State& state) {
-  const bool is_discovered = discover_accounts(
-      state, [](const Market& market, Side side) { return market.get_review_level(side); }, [](AccountIndex) {});
+  const bool is_discovered =
+      discover_accounts(state, [](const Market& market, Side side) { return market.get_review_level(side); });
   AccountPrefetcher prefetcher(state);
-  for (int64_t work = review_work_per_block; !state.review_queue.empty() && work > 0;) {
+  while (!state.review_queue.empty() && state.budget.review_work > 0) {
     prefetcher.advance(state.review_queue.begin(), state.review_queue.end());
     const AccountIndex index = state.review_queue.front();
     state.review_queue.pop_front();
     state.accounts[index].is_in_review_queue = false;
-    if (--state.budget.free_reviews < 0) work -= 1 + state.accounts[index].open_position_count;
+    if (--state.budget.free_reviews < 0) state.budget.review_work -= 1 + state.accounts[index].open_position_count;
     review_account(state, index);
   }
   return is_discovered && state.review_queue.empty();

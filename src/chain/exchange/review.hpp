@@ -13,9 +13,8 @@
 namespace tuvalo::exchange {
 
 // In each fresh market, removes the levels above `get_level(market, side)` and adds their accounts to the review queue.
-// Calls `on_queued` for each account that was not in it. Returns false if the block's budget ran out first.
-bool discover_accounts(State& state, absl::FunctionRef<int64_t(const Market&, Side)> get_level,
-                       absl::FunctionRef<void(AccountIndex)> on_queued);
+// Returns false if the block's budget ran out first.
+bool discover_accounts(State& state, absl::FunctionRef<int64_t(const Market&, Side)> get_level);
 
 // Gives the accounts of the review queue new levels, and adds those under water to the liquidation queue. Returns false
 // if the block's budget ran out first.

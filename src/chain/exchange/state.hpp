@@ -63,16 +63,13 @@ struct Treasury {
 };
 
 // The work that the current block can still do.
-struct BlockBudget {
+struct BlockBudget : CascadeLimits {
   int64_t match_steps = order_match_steps_per_block;  // Refilled for triggers.
   int64_t account_steps = account_steps_per_block;
   int64_t fill_or_kill_steps = fill_or_kill_steps_per_block;
   int64_t trigger_steps = trigger_steps_per_block;
   int64_t bulk_cancels = bulk_cancels_per_block;
-  int64_t discovery_work = discovery_work_per_block;
-  int64_t free_reviews = 0;  // One for each account that a trade or transfer added to the review queue.
-  int64_t liquidation_steps = liquidation_match_steps_per_block;
-  int64_t liquidation_work = liquidation_work_per_block;
+  int64_t free_reviews = 0;          // One for each account that a trade or transfer added to the review queue.
   uint32_t skipped_order_count = 0;  // No rule reads it.
 
   bool can_liquidate() const { return liquidation_steps > 0 && liquidation_work > 0; }
@@ -159,17 +156,21 @@ struct State {
     }
   }
 
-  // Returns false if `account` is in the queue already.
+  // Returns false if `account` is in the queue already. A move checks every member of the queue, and no other account.
   bool add_to_review_queue(AccountIndex account) {
     if (std::exchange(accounts[account].is_in_review_queue, true)) return false;
     review_queue.push_back(account);
+    if (move.is_active()) move.changed_accounts.push_back(account);
     return true;
   }
 
   // Call it when a position of `account` has changed, or equity has left one of its groups.
   void queue_review(AccountIndex account) {
-    if (add_to_review_queue(account)) ++budget.free_reviews;
-    if (move.is_active()) move.changed_accounts.push_back(account);
+    if (add_to_review_queue(account)) {
+      ++budget.free_reviews;
+    } else if (move.is_active()) {
+      move.changed_accounts.push_back(account);
+    }
   }
 
   // Requires valid parameters.

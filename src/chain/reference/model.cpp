@@ -10,12 +10,12 @@ Model::Model(const std::vector<MarketParameters>& markets, uint32_t account_coun
   for (const MarketParameters& parameters : markets) add_market(parameters);
 }
 
-void Model::begin_block(uint64_t height, uint64_t time_ms) {
+void Model::begin_block(uint64_t height, uint64_t time_ms, const RiskWork& work) {
   height_ = height;
   time_ms_ = time_ms;
   ++block_count_;
   steps_ = {};
-  work_ = {};
+  work_ = work;
   bulk_cancels_left_ = 8'192;
   invalidate_valuations();
   erase_empty_holdings();

@@ -18,7 +18,7 @@ class Model {
  public:
   Model(const std::vector<protocol::MarketParameters>& markets, uint32_t account_count, Bug bug = Bug::none);
 
-  void begin_block(uint64_t height, uint64_t time_ms);
+  void begin_block(uint64_t height, uint64_t time_ms, const RiskWork& work = {});
   void end_block();
   void add_market(const protocol::MarketParameters& parameters);
   void update_market(MarketId market, const protocol::MarketParameters& parameters);
@@ -41,6 +41,8 @@ class Model {
   bool is_due_for_backstop(AccountIndex account) const;
   // Without the fractions of funding that is still unsettled.
   Integer get_fund() const { return fund_; }
+  bool has_negative_equity(AccountIndex account) const;
+  int64_t get_mark(MarketId market) const { return listings_[market].mark; }
   Integer get_fees() const { return fees_; }
 
   // Outputs, which the caller clears.

@@ -108,9 +108,10 @@ void Model::advance_marks(int64_t step) {
 
 // Returns false if the block's work ran out first.
 bool Model::continue_move() {
-  check_changed_accounts();
   const int64_t last_step = find_last_step();
-  if (last_step > move_.step && !discover_accounts()) return false;
+  const bool is_discovered = last_step == move_.step || discover_accounts();
+  check_changed_accounts();
+  if (!is_discovered) return false;
   while (!move_.closing_queue.empty() && move_.closing_queue.begin()->first < last_step) {
     if (!can_liquidate()) return false;
     const auto [step, account] = *move_.closing_queue.begin();

@@ -9,6 +9,7 @@ using namespace protocol;
 bool Model::add_to_review_queue(AccountIndex account) {
   if (std::exchange(traders_[account].is_in_review_queue, true)) return false;
   review_queue_.push_back(account);
+  if (move_.step_count > 0) move_.changed_accounts.insert(account);
   return true;
 }
 
@@ -38,9 +39,7 @@ bool Model::discover_accounts() {
         const AccountIndex account = levels.begin()->second;
         erase_level(account, market);
         --work_.discovery;
-        if (!add_to_review_queue(account)) continue;
-        work_.discovery -= count_positions(account);
-        if (move_.step_count > 0) check_account(account);
+        if (add_to_review_queue(account)) work_.discovery -= count_positions(account);
       }
     }
   }
@@ -98,10 +97,10 @@ void Model::review_account(AccountIndex account) {
 // Returns false if the block's work ran out first.
 bool Model::review_accounts() {
   const bool is_discovered = discover_accounts();
-  for (int64_t work = 40'000; work > 0 && !review_queue_.empty(); review_queue_.pop_front()) {
+  for (; work_.review > 0 && !review_queue_.empty(); review_queue_.pop_front()) {
     const AccountIndex account = review_queue_.front();
     traders_[account].is_in_review_queue = false;
-    if (--work_.free_reviews < 0) work -= 1 + count_positions(account);
+    if (--work_.free_reviews < 0) work_.review -= 1 + count_positions(account);
     review_account(account);
   }
   return is_discovered && review_queue_.empty();

@@ -122,9 +122,10 @@ struct StepCounts {
 // What a block has left for finding and closing the groups at risk.
 struct RiskWork {
   int64_t discovery = 150'000;
-  int64_t free_reviews = 0;
+  int64_t review = 40'000;
   int64_t liquidation = 30'000;
   int64_t steps = 4'096;
+  int64_t free_reviews = 0;
 };
 
 // A closing turn ends all of a group's positions. The others stop at its maintenance margin.

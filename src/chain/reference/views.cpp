@@ -15,6 +15,10 @@ bool Model::is_due_for_backstop(AccountIndex account) const {
   });
 }
 
+bool Model::has_negative_equity(AccountIndex account) const {
+  return std::ranges::any_of(list_groups(account), [&](Group group) { return get_equity(account, group) < 0; });
+}
+
 AccountView Model::get_view(AccountIndex account) const {
   Integer equity;
   for (const Group group : list_groups(account)) equity += get_equity(account, group);
