@@ -1,4 +1,4 @@
-# X45: the fund pays a trader's own bid on a thin book (open)
+# X45: the fund pays a trader's own bid on a thin book
 
 **Found by** an independent tester (a model). Before a voted margin increase, one owner opened a long and a short, and bid at the price band. The long was liquidated into that bid, and the fund paid 9,092 USD.
 
@@ -10,7 +10,9 @@
 - For a solvent group, the fund pays no more per lot than the mark has recently moved. That stops both. But with no vote at all, a fall of 4% lets the same pair take 7,192 USD. It also deleverages honest
   accounts that the rules want the fund to cover.
 
-So the vote only saves time. An honest bidder and an honest trader give the chain the same inputs as that last run, and the exchange's rules require the fund to pay for them. The market's budget bounds the
-loss, and any better bid prevents it.
+So the vote only saves time. An honest bidder and an honest trader give the chain the same inputs as that last run, and the exchange's rules required the fund to pay for them.
 
-**Test.** `Deficit.KnownIssueX45FundPaysASecondAccountsBidOnAThinBook` is expected to fail.
+**Fix.** The rule is changed. No liquidation trades beyond the bankruptcy price, so the fund pays nobody ([the design](../decisions/mark-moves.md)).
+
+**Tests.** `Deficit.FundPaysNoSecondAccountsBidOnAThinBook`, which was expected to fail in release 0.5.0, and `Promises.NoCoalitionGainsFromTheFund`, whose search
+finds this on the old rules at seed 5.

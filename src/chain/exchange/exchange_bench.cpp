@@ -156,7 +156,8 @@ void measure_cascade(benchmark::State& state) {
       worst_seconds = std::max(worst_seconds, measure_seconds([&] { venue.exchange.end_block(); }));
       handled += select_events<protocol::LiquidationEvent>(venue.exchange.get_events()).size();
       venue.exchange.begin_block(++venue.height, venue.time_ms += 50);
-      for (MarketId market = 0; market < CascadeVenue::market_count; ++market) venue.set_price(900, market);
+      for (MarketId market = 0; market < CascadeVenue::market_count; ++market)
+        TUVALO_ASSERT(venue.exchange.set_oracle_price(market, protocol::Price(900)));
     }
     state.counters["blocks"] = block_count;
     state.SetIterationTime(worst_seconds);

@@ -142,13 +142,13 @@ class CascadeVenue : public TestVenue {
     for (int block = 0; block < 20; ++block) advance_block();
   }
 
+  // The end of the block starts to move the marks.
   void crash() {
     for (protocol::MarketId market = 0; market < market_count; ++market) {
       TUVALO_ASSERT(exchange.set_oracle_price(market, protocol::Price(900)));
       for (int64_t price = 895; price < 900; ++price)
         place(maker_, market == 0 ? 10'000 : market < 10 ? 1'200 : 100, price, market);
     }
-    exchange.update_marks();
   }
 
  private:

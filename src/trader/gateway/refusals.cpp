@@ -64,7 +64,7 @@ constexpr RefusalRule rules[] = {
     {TradingRefusal::client_order_id_too_old, ErrorCode::order_rejected,
      "The chain cannot tell whether an earlier order had this id. Use another client order id."},
     {TradingRefusal::liquidation_pending, ErrorCode::unavailable,
-     "A bankrupt position awaits liquidation. Send the request again."},
+     "Liquidations are in progress in this market. Send the request again."},
     {ActionRefusal::expired, ErrorCode::unavailable, "It reached a block after its expiry time."},
     {ActionRefusal::skipped, ErrorCode::unavailable, "A later action of this gateway executed before it arrived."},
     {ActionRefusal::too_many_streams, ErrorCode::unavailable, "The account has too many active clients."},
