@@ -1,5 +1,7 @@
 # Finding accounts under water
 
+Protocol version 4 keeps the levels, and changes how they are searched: see [mark-moves.md](mark-moves.md).
+
 ## The problem
 
 One oracle update can put 11,000 of 40,000 cross-margined accounts under water. They must be handled worst first within 10

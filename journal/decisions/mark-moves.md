@@ -71,7 +71,7 @@ solvency does not depend on it. So closing orders can ignore it ([X48](../bugs/x
 - Version 3 wrote off a loss that profit at a wrong paused mark had hidden (X34, X40), so a short in the paused market lost nothing. That was a payment
   by the fund too. Now that short closes at the long's bankruptcy price on the way back: 200 of its 1,000 USD in the test. Not counting a paused
   position's profit toward margin was rejected, because any pause would then liquidate hedged accounts whose kept mark is right.
-- A gap that crosses the levels of more than about 75,000 positions takes several blocks even if nobody is bankrupt. Matching waits in the markets that moved.
+- A gap that crosses the levels of more than about 50,000 positions takes several blocks even if nobody is bankrupt. Matching waits in the markets that moved.
 
 ## Privacy
 

@@ -69,7 +69,7 @@ inline constexpr int64_t deferred_cancels_per_turn = 16;
 // These count positions valued and orders cancelled.
 inline constexpr int64_t dead_man_work_per_block = 1 << 15;
 inline constexpr int64_t work_per_dead_man_switch = 8;
-inline constexpr int64_t discovery_work_per_block = 150'000;
+inline constexpr int64_t discovery_work_per_block = 100'000;
 inline constexpr int64_t review_work_per_block = 40'000;  // Besides one review for each account that the block changed.
 inline constexpr int64_t liquidation_work_per_block = 30'000;
 // Positions that are valued in one pass over an account cost less than those found one at a time.

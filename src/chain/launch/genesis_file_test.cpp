@@ -57,6 +57,16 @@ TEST_F(LaunchFilesTest, AssemblesOneGenesisInAnyOrderAndReadsItBack) {
   EXPECT_EQ(require_value(read_genesis_file(root / "genesis.toml", genesis.compute_chain_id())), genesis);
 }
 
+TEST_F(LaunchFilesTest, ACapOnOpenInterestIsPartOfTheChainId) {
+  const SignedDescriptor descriptor = make_descriptor("a");
+  const protocol::ChainId uncapped_id = require_value(assemble({descriptor})).compute_chain_id();
+  chain.markets[0].max_open_interest = protocol::Money(5);
+  require_value(replace_text_file(root / "chain.toml", format_chain_file(chain)));
+  const protocol::Genesis genesis = require_value(assemble({descriptor}));
+  EXPECT_EQ(genesis.markets, chain.markets);
+  EXPECT_NE(genesis.compute_chain_id(), uncapped_id);
+}
+
 TEST_F(LaunchFilesTest, RefusesChangedForeignAndRepeatedDescriptors) {
   const SignedDescriptor descriptor = make_descriptor("a");
   SignedDescriptor changed = descriptor;

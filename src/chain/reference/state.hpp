@@ -121,7 +121,7 @@ struct StepCounts {
 
 // What a block has left for finding and closing the groups at risk.
 struct RiskWork {
-  int64_t discovery = 150'000;
+  int64_t discovery = 100'000;
   int64_t review = 40'000;
   int64_t liquidation = 30'000;
   int64_t steps = 4'096;
