@@ -36,9 +36,11 @@ test("a voted cap blocks the fills that raise open interest, and no others", asy
     return markets[0].max_open_interest_micro_usd === 1_000_000 && parameters.maxOpenInterest === 1_000_000n;
   });
 
-  await placeOrder(seller, "sell");
+  const { order: ask } = await placeOrder(seller, "sell");
   assert.equal((await placeOrder(buyer, "buy")).reason, "open_interest_cap");
-  await submitUntilSaved(() => seller.cancelAll());
+  await submitUntilSaved(() =>
+    seller.cancelOrder({ clientOrderId: ask.clientOrderId, market: ask.market }, expiryBlocks),
+  );
   await placeOrder(seller, "buy");
   assert.equal((await placeOrder(buyer, "sell")).positionSize, 0n);
 });

@@ -14,5 +14,4 @@ So the vote only saves time. An honest bidder and an honest trader give the chai
 
 **Fix.** The rule is changed. No liquidation trades beyond the bankruptcy price, so the fund pays nobody ([the design](../decisions/mark-moves.md)).
 
-**Tests.** `Deficit.FundPaysNoSecondAccountsBidOnAThinBook`, which was expected to fail in release 0.5.0, and `Promises.NoCoalitionGainsFromTheFund`, whose search
-finds this on the old rules at seed 5.
+**Tests.** `Deficit.FundPaysNoSecondAccountsBidOnAThinBook`, which was expected to fail in release 0.5.0, and `Promises.NoCoalitionGainsFromTheFund` (`Promises.SearchFindsX45AndX49InVersion3` shows that its search finds this on the old rules).

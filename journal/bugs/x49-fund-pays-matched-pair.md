@@ -8,4 +8,4 @@ the pair then held 1,019,859 USD.
 **Fix.** The rule is changed. A group closes on the way to the new mark, at its bankruptcy price, and the fund pays no counterparty
 ([the design](../decisions/mark-moves.md)). The tester's pair now keeps 19,886 USD, which is its deposits less fees. Validators can also cap a market's open interest.
 
-**Tests.** `Promises.NoCoalitionGainsFromTheFund`, whose search finds this on the old rules at seed 1, and `PriceGap.WinnerWithdrawsNoMoreThanTheLoserHad`.
+**Tests.** `Promises.NoCoalitionGainsFromTheFund` (`Promises.SearchFindsX45AndX49InVersion3` shows that its search finds this on the old rules), and `PriceGap.WinnerWithdrawsNoMoreThanTheLoserHad`.

@@ -1,1 +1,1 @@
-tuvalo_add_library(exchange PUBLIC tuvalo_protocol PRIVATE absl::btree TEST tuvalo_reference)
+tuvalo_add_library(exchange PUBLIC tuvalo_protocol PRIVATE absl::btree TEST tuvalo_frozen tuvalo_reference)

@@ -22,14 +22,15 @@ class Collusion {
       TUVALO_ASSERT(engine_.deposit(engine_.add_account(), protocol::Money(balance)));
   }
 
-  // Returns the first gain of a coalition. `begin_block(engine, height, time_ms)` starts a block.
-  Result<> run(const auto& begin_block) {
+  // Returns the first gain of a coalition.
+  Result<> run() {
+    engine_.begin_block(0, 0);
     Observation before(engine_);
     CoalitionChecker checker(before);
     uint64_t time_ms = 0;
     for (uint64_t height = 1; height <= 25; ++height) {
       time_ms += draw(0, 9) == 0 ? protocol::funding_interval_ms : 5'000;
-      begin_block(engine_, height, time_ms);
+      engine_.begin_block(height, time_ms);
       for (const protocol::MarketId market : {0, 1}) change_market(market);
       if constexpr (requires { engine_.update_marks(); }) engine_.update_marks();
       for (int64_t count = draw(0, 6); count > 0; --count) run_action();
@@ -81,7 +82,7 @@ class Collusion {
     const auto account = static_cast<AccountIndex>(draw(0, account_count - 1));
     const auto market = static_cast<protocol::MarketId>(draw(0, 1));
     const int64_t mark = std::max<int64_t>(engine_.get_market_status(market).oracle_price.value, 1);
-    const protocol::AccountView view = engine_.get_account_summary(account);
+    const protocol::AccountView view = engine_.get_account_view(account);
     const int64_t kind = draw(0, 99);
     if (kind < 15) {
       std::ignore = engine_.withdraw(account, view.withdrawable);
@@ -113,10 +114,10 @@ class Collusion {
 
 // Returns each violation with its first seed.
 template <class Engine>
-std::map<std::string, uint64_t> search_collusions(uint64_t seed_count, const auto& begin_block) {
+std::map<std::string, uint64_t> search_collusions(uint64_t seed_count) {
   std::map<std::string, uint64_t> violations;
   for (uint64_t seed = 0; seed < seed_count; ++seed) {
-    if (const Result<> result = Collusion<Engine>(seed).run(begin_block); !result)
+    if (const Result<> result = Collusion<Engine>(seed).run(); !result)
       violations.emplace(result.error().message, seed);
   }
   return violations;

@@ -9,6 +9,7 @@
 #include "exchange/collusion_testing.hpp"
 #include "exchange/exchange_testing.hpp"
 #include "exchange/promise_checker_testing.hpp"
+#include "frozen/exchange/exchange.hpp"
 
 namespace tuvalo::exchange::promises {
 namespace {
@@ -174,10 +175,24 @@ TEST(Promises, HoldThroughGapsPausesAndSettlements) {
 }
 
 TEST(Promises, NoCoalitionGainsFromTheFund) {
-  const auto begin_block = [](Exchange& exchange, uint64_t height, uint64_t time_ms) {
-    exchange.begin_block(height, time_ms);
-  };
-  EXPECT_THAT(search_collusions<Exchange>(get_property_seed_count(2'000), begin_block), testing::IsEmpty());
+  EXPECT_THAT(search_collusions<Exchange>(get_property_seed_count(2'000)), testing::IsEmpty());
+}
+
+// The rules of protocol version 3. They have no views, so reads go through a migrated copy, which has the same marks.
+class Version3Exchange : public frozen::exchange::Exchange {
+ public:
+  AccountView get_account_view(AccountIndex account) const { return migrate_copy().get_account_view(account); }
+  Totals compute_totals() const { return migrate_copy().compute_totals(); }
+
+ private:
+  tuvalo::exchange::Exchange migrate_copy() const { return decode<tuvalo::exchange::Exchange>(encode(*this)).value(); }
+};
+
+TEST(Promises, SearchFindsX45AndX49InVersion3) {
+  const auto violations = search_collusions<Version3Exchange>(50);
+  EXPECT_THAT(violations,
+              testing::Contains(testing::Key("a coalition gained after the fund paid for a resting order")));
+  EXPECT_THAT(violations, testing::Contains(testing::Key("a coalition gained after the fund paid for a deleveraging")));
 }
 
 }  // namespace
