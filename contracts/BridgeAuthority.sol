@@ -1,0 +1,159 @@
+// SPDX-License-Identifier: MIT
+pragma solidity ^0.8.28;
+
+import {KeyKind, Signature, Validator, ValidatorSets} from "./ValidatorSets.sol";
+
+/// @notice Whose signatures the bridge accepts. docs/bridge.md has the statements and the reasons for the rules.
+/// @dev The signing set is the newest that a quorum has named, and its consensus keys sign checkpoints. The governing
+/// set trails it by `handoverSeconds`, and its operator keys can cancel all that the consensus keys have signed.
+abstract contract BridgeAuthority {
+    using ValidatorSets for Validator[];
+
+    enum StatementKind {
+        Checkpoint,
+        Handover,
+        Lock,
+        Recovery
+    }
+
+    struct Handover {
+        bytes32 setHash;
+        uint64 activationTime;
+    }
+
+    uint256 private constant BASIS_POINTS = 10_000;
+
+    bytes32 public immutable tuvaloChainId;
+    uint32 public immutable handoverSeconds;
+    uint16 public immutable lockStakeBps;
+
+    /// @notice Each recovery increments it, which voids every earlier statement.
+    uint64 public generation;
+    bool public isLocked;
+    /// @notice The first epoch of each set.
+    uint32 public signingEpoch;
+    uint32 public governingEpoch;
+    bytes32 public signingSetHash;
+    bytes32 public governingSetHash;
+    mapping(uint64 generation => mapping(uint32 epoch => Handover)) public handovers;
+
+    event HandoverSubmitted(uint32 indexed epoch, Validator[] set, uint64 activationTime);
+    event SetActivated(uint32 indexed epoch, bytes32 setHash);
+    event Locked(uint64 generation);
+    event Recovered(uint64 generation, uint32 epoch, Validator[] set);
+
+    error BridgeLocked();
+    error UnknownValidatorSet(bytes32 setHash);
+    error InsufficientStake(uint256 signedStake, uint256 totalStake);
+    error StaleEpoch(uint32 epoch, uint32 currentEpoch);
+    error UnknownHandover(uint32 epoch);
+    error HandoverPending(uint64 activationTime);
+
+    modifier whenUnlocked() {
+        require(!isLocked, BridgeLocked());
+        _;
+    }
+
+    constructor(bytes32 chainId, uint32 delaySeconds, uint16 stakeBps, uint32 epoch, Validator[] memory set) {
+        tuvaloChainId = chainId;
+        handoverSeconds = delaySeconds;
+        lockStakeBps = stakeBps;
+        _installSet(epoch, set);
+    }
+
+    /// @notice Makes `nextSet`, which starts in `epoch`, the signing set. `signers` is the present signing set.
+    function submitHandover(
+        uint32 epoch,
+        Validator[] calldata nextSet,
+        Validator[] calldata signers,
+        Signature[] calldata signatures
+    ) external whenUnlocked {
+        require(epoch > signingEpoch, StaleEpoch(epoch, signingEpoch));
+        bytes32 setHash = nextSet.validate();
+        _requireSigningQuorum(StatementKind.Handover, abi.encode(epoch, setHash), signers, signatures);
+        uint64 activationTime = uint64(block.timestamp) + handoverSeconds;
+        handovers[generation][epoch] = Handover(setHash, activationTime);
+        (signingEpoch, signingSetHash) = (epoch, setHash);
+        emit HandoverSubmitted(epoch, nextSet, activationTime);
+    }
+
+    /// @notice Makes the set of a handover the governing set, once `handoverSeconds` have passed.
+    function activateSet(uint32 epoch) external whenUnlocked {
+        require(epoch > governingEpoch, StaleEpoch(epoch, governingEpoch));
+        Handover memory handover = handovers[generation][epoch];
+        require(handover.activationTime != 0, UnknownHandover(epoch));
+        require(block.timestamp >= handover.activationTime, HandoverPending(handover.activationTime));
+        (governingEpoch, governingSetHash) = (epoch, handover.setHash);
+        emit SetActivated(epoch, handover.setHash);
+    }
+
+    /// @notice Stops the bridge until a recovery. It takes `lockStakeBps` of the governing or the signing set.
+    function lock(Validator[] calldata signers, Signature[] calldata signatures) external whenUnlocked {
+        bytes32 setHash = signers.computeHash();
+        require(setHash == governingSetHash || setHash == signingSetHash, UnknownValidatorSet(setHash));
+        uint256 signedStake = signers.sumSignedStake(
+            _hashStatement(StatementKind.Lock, ""),
+            signatures,
+            KeyKind.Either
+        );
+        uint256 totalStake = signers.sumStake();
+        require(signedStake * BASIS_POINTS >= totalStake * lockStakeBps, InsufficientStake(signedStake, totalStake));
+        isLocked = true;
+        emit Locked(generation);
+    }
+
+    /// @dev `terms` is the rest of the statement that the governing set's operator keys have signed.
+    function _recover(
+        uint32 epoch,
+        Validator[] calldata nextSet,
+        bytes memory terms,
+        Validator[] calldata signers,
+        Signature[] calldata signatures
+    ) internal {
+        bytes memory body = bytes.concat(abi.encode(epoch, nextSet.computeHash()), terms);
+        _requireQuorum(
+            governingSetHash,
+            KeyKind.Operator,
+            _hashStatement(StatementKind.Recovery, body),
+            signers,
+            signatures
+        );
+        isLocked = false;
+        emit Recovered(++generation, epoch, nextSet);
+        _installSet(epoch, nextSet);
+    }
+
+    function _requireSigningQuorum(
+        StatementKind kind,
+        bytes memory body,
+        Validator[] calldata signers,
+        Signature[] calldata signatures
+    ) internal view {
+        _requireQuorum(signingSetHash, KeyKind.Consensus, _hashStatement(kind, body), signers, signatures);
+    }
+
+    function _installSet(uint32 epoch, Validator[] memory set) private {
+        signingEpoch = governingEpoch = epoch;
+        signingSetHash = governingSetHash = set.validate();
+        emit SetActivated(epoch, governingSetHash);
+    }
+
+    function _requireQuorum(
+        bytes32 expectedHash,
+        KeyKind keyKind,
+        bytes32 message,
+        Validator[] memory signers,
+        Signature[] calldata signatures
+    ) private view {
+        bytes32 setHash = signers.computeHash();
+        require(setHash == expectedHash, UnknownValidatorSet(setHash));
+        uint256 signedStake = signers.sumSignedStake(message, signatures, keyKind);
+        uint256 totalStake = signers.sumStake();
+        require(3 * signedStake > 2 * totalStake, InsufficientStake(signedStake, totalStake));
+    }
+
+    function _hashStatement(StatementKind kind, bytes memory body) private view returns (bytes32) {
+        bytes memory header = abi.encode(tuvaloChainId, block.chainid, address(this), generation, kind);
+        return sha256(bytes.concat("\x17tuvalo/bridge-statement", header, body));
+    }
+}

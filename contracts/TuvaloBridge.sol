@@ -1,0 +1,195 @@
+// SPDX-License-Identifier: MIT
+pragma solidity ^0.8.28;
+
+import {IERC20Metadata} from "@openzeppelin/contracts/token/ERC20/extensions/IERC20Metadata.sol";
+import {SafeERC20} from "@openzeppelin/contracts/token/ERC20/utils/SafeERC20.sol";
+import {ReentrancyGuard} from "@openzeppelin/contracts/utils/ReentrancyGuard.sol";
+import {Math} from "@openzeppelin/contracts/utils/math/Math.sol";
+
+import {AccountIds} from "./AccountIds.sol";
+import {BridgeAuthority} from "./BridgeAuthority.sol";
+import {RateLimit, RateLimits} from "./RateLimits.sol";
+import {Signature, Validator} from "./ValidatorSets.sol";
+import {Withdrawal, Withdrawals} from "./Withdrawals.sol";
+
+struct BridgeConfiguration {
+    IERC20Metadata token;
+    bytes32 tuvaloChainId;
+    uint64 firstDepositId; // Above every id that the chain has credited.
+    uint32 disputeSeconds;
+    uint32 handoverSeconds;
+    uint16 lockStakeBps;
+    uint64 hourlyLimit;
+    uint64 dailyLimit;
+}
+
+/// @notice Holds the collateral of a Tuvalo chain. It has no owner and cannot be upgraded. See docs/bridge.md.
+contract TuvaloBridge is BridgeAuthority, ReentrancyGuard {
+    using RateLimits for RateLimit;
+    using SafeERC20 for IERC20Metadata;
+    using Withdrawals for Withdrawal;
+
+    /// @dev As the chain's DepositTarget.
+    enum DepositTarget {
+        Account,
+        OperatorBalance,
+        InsuranceFund
+    }
+
+    uint8 private constant TOKEN_DECIMALS = 6; // One unit is one micro-USD.
+    uint16 private constant MAX_LOCK_STAKE_BPS = 3_333;
+    uint64 public constant MIN_DEPOSIT = 1_000_000;
+    uint64 public constant MAX_DEPOSIT = 2 ** 52;
+
+    IERC20Metadata public immutable token;
+    uint32 public immutable disputeSeconds;
+
+    uint64 public nextDepositId;
+    RateLimit public hourlyLimit = RateLimit(0, 1 hours, 0, 0);
+    RateLimit public dailyLimit = RateLimit(0, 1 days, 0, 0);
+    /// @notice When each checkpoint's dispute period ends.
+    mapping(uint64 generation => mapping(bytes32 withdrawalRoot => uint64 time)) public payoutTimes;
+    /// @notice What has been paid of each withdrawal, under any checkpoint.
+    mapping(bytes32 leaf => uint256 amount) public paidAmounts;
+
+    event Deposited(uint64 indexed id, DepositTarget target, bytes16 account, uint64 amount);
+    event CheckpointSubmitted(uint64 withdrawalCount, bytes32 withdrawalRoot, uint64 payoutTime);
+    event WithdrawalPaid(bytes32 indexed leaf, uint256 amount, uint256 remainingAmount);
+    event TransferFailed(bytes32 indexed leaf);
+
+    error InvalidConfiguration(string field);
+    error DepositOutOfRange(uint64 amount);
+    error InexactTransfer(uint256 receivedAmount);
+    error DuplicateCheckpoint(bytes32 withdrawalRoot);
+    error UnknownCheckpoint(bytes32 withdrawalRoot);
+    error DisputePeriodOpen(uint64 payoutTime);
+    error InvalidProof(uint256 index);
+
+    constructor(
+        BridgeConfiguration memory configuration,
+        uint32 epoch,
+        Validator[] memory set
+    )
+        BridgeAuthority(
+            configuration.tuvaloChainId,
+            configuration.handoverSeconds,
+            configuration.lockStakeBps,
+            epoch,
+            set
+        )
+    {
+        require(configuration.token.decimals() == TOKEN_DECIMALS, InvalidConfiguration("token"));
+        require(configuration.disputeSeconds > 0, InvalidConfiguration("disputeSeconds"));
+        require(configuration.handoverSeconds > configuration.disputeSeconds, InvalidConfiguration("handoverSeconds"));
+        require(
+            configuration.lockStakeBps > 0 && configuration.lockStakeBps <= MAX_LOCK_STAKE_BPS,
+            InvalidConfiguration("lockStakeBps")
+        );
+        token = configuration.token;
+        disputeSeconds = configuration.disputeSeconds;
+        nextDepositId = configuration.firstDepositId;
+        _setLimits(configuration.hourlyLimit, configuration.dailyLimit);
+    }
+
+    /// @param accountId The checksummed text, such as "tuvalo1vvn2djx4rqk8m59qyawts2sfnv7re7h4".
+    function deposit(string calldata accountId, uint64 amount) external {
+        _deposit(DepositTarget.Account, AccountIds.parse(accountId), amount);
+    }
+
+    /// @notice Credits the balance from which an operator bonds stake.
+    function depositToOperator(string calldata operatorId, uint64 amount) external {
+        _deposit(DepositTarget.OperatorBalance, AccountIds.parse(operatorId), amount);
+    }
+
+    function depositToInsuranceFund(uint64 amount) external {
+        _deposit(DepositTarget.InsuranceFund, 0, amount);
+    }
+
+    /// @notice Starts the dispute period of the tree of the chain's first `withdrawalCount` withdrawals.
+    function submitCheckpoint(
+        uint64 withdrawalCount,
+        bytes32 withdrawalRoot,
+        Validator[] calldata signers,
+        Signature[] calldata signatures
+    ) external whenUnlocked {
+        require(payoutTimes[generation][withdrawalRoot] == 0, DuplicateCheckpoint(withdrawalRoot));
+        _requireSigningQuorum(
+            StatementKind.Checkpoint,
+            abi.encode(withdrawalCount, withdrawalRoot),
+            signers,
+            signatures
+        );
+        uint64 payoutTime = uint64(block.timestamp) + disputeSeconds;
+        payoutTimes[generation][withdrawalRoot] = payoutTime;
+        emit CheckpointSubmitted(withdrawalCount, withdrawalRoot, payoutTime);
+    }
+
+    /// @notice Pays what is left of each withdrawal, in order, as far as the limits allow. Anyone may call it.
+    /// @dev A paid withdrawal or a failed transfer does not revert, so neither can block the rest of a batch.
+    function payWithdrawals(
+        uint64 withdrawalCount,
+        bytes32 withdrawalRoot,
+        Withdrawal[] calldata withdrawals
+    ) external whenUnlocked nonReentrant {
+        uint64 payoutTime = payoutTimes[generation][withdrawalRoot];
+        require(payoutTime != 0, UnknownCheckpoint(withdrawalRoot));
+        require(block.timestamp >= payoutTime, DisputePeriodOpen(payoutTime));
+        uint256 availableAmount = getAvailableAmount();
+        uint256 totalAmount = 0;
+        for (uint256 index = 0; index < withdrawals.length; ++index) {
+            Withdrawal calldata withdrawal = withdrawals[index];
+            bytes32 leaf = withdrawal.computeLeaf();
+            bytes32 root = withdrawal.computeRoot(leaf, withdrawalCount);
+            require(root != 0 && root == withdrawalRoot, InvalidProof(index));
+            totalAmount += _pay(withdrawal, leaf, availableAmount - totalAmount);
+        }
+        hourlyLimit.consume(totalAmount);
+        dailyLimit.consume(totalAmount);
+    }
+
+    /// @notice Cancels every checkpoint and handover, installs `nextSet` and the limits, and unlocks the bridge.
+    /// `signers` is the governing set, and a quorum of its operator keys must have signed.
+    function recover(
+        uint32 epoch,
+        Validator[] calldata nextSet,
+        uint64 hourlyAmount,
+        uint64 dailyAmount,
+        Validator[] calldata signers,
+        Signature[] calldata signatures
+    ) external nonReentrant {
+        _recover(epoch, nextSet, abi.encode(hourlyAmount, dailyAmount), signers, signatures);
+        _setLimits(hourlyAmount, dailyAmount);
+    }
+
+    /// @notice The most that the limits let withdrawals take now.
+    function getAvailableAmount() public view returns (uint256) {
+        return Math.min(hourlyLimit.getAvailable(), dailyLimit.getAvailable());
+    }
+
+    function _deposit(DepositTarget target, bytes16 account, uint64 amount) private whenUnlocked nonReentrant {
+        require(amount >= MIN_DEPOSIT && amount <= MAX_DEPOSIT, DepositOutOfRange(amount));
+        uint256 previousBalance = token.balanceOf(address(this));
+        token.safeTransferFrom(msg.sender, address(this), amount);
+        uint256 receivedAmount = token.balanceOf(address(this)) - previousBalance;
+        require(receivedAmount == amount, InexactTransfer(receivedAmount));
+        emit Deposited(nextDepositId++, target, account, amount);
+    }
+
+    function _pay(Withdrawal calldata withdrawal, bytes32 leaf, uint256 maxAmount) private returns (uint256 amount) {
+        uint256 paidAmount = paidAmounts[leaf];
+        amount = Math.min(withdrawal.amount - paidAmount, maxAmount);
+        if (amount == 0) return 0;
+        if (!token.trySafeTransfer(withdrawal.recipient, amount)) {
+            emit TransferFailed(leaf);
+            return 0;
+        }
+        paidAmounts[leaf] = paidAmount + amount;
+        emit WithdrawalPaid(leaf, amount, withdrawal.amount - paidAmount - amount);
+    }
+
+    function _setLimits(uint64 hourlyAmount, uint64 dailyAmount) private {
+        require(hourlyAmount > 0 && hourlyAmount <= dailyAmount, InvalidConfiguration("hourlyLimit"));
+        hourlyLimit.setAmount(hourlyAmount);
+        dailyLimit.setAmount(dailyAmount);
+    }
+}
