@@ -25,6 +25,8 @@ const requestTimeoutMs = 1000;
 const retryDelayMs = 50;
 const maxEmptyReplyCount = 10;
 const maxBusyReplyCount = 5;
+// A validator that is busy may be searching hours of updates. A faulty one can claim so for this long.
+const maxBusyDurationMs = 300_000;
 // A validator that answers with short pages could keep the client behind for ever.
 const fullPageBlockCount = 32;
 const maxShortPageCount = 4;
@@ -49,6 +51,7 @@ export class AccountClient implements SessionHandler {
   private readonly refusalSearch: RefusalSearch;
   private readonly refusingValidators = new Set<number>();
   private readonly validatorsWithoutUpdates = new Set<number>();
+  private firstBusyTimeMs: number | undefined;
   private hasDeliveredHeight: boolean;
   private updateHeight = 0n;
   private mayMissUpdates = false;
@@ -234,12 +237,16 @@ export class AccountClient implements SessionHandler {
         const request = { kind: "updatesRequest", account: this.context.signer.accountId, after } as const;
         const reply = await link.requestReply(request, "updatesReply", this.session.scaleTimeout(requestTimeoutMs));
         if (reply.failure === "over_quota") {
+          this.firstBusyTimeMs ??= this.session.activeTimeMs;
+          if (this.session.activeTimeMs - this.firstBusyTimeMs < maxBusyDurationMs)
+            this.validatorsWithoutUpdates.clear();
           if (++busyReplyCount === maxBusyReplyCount) throw new Error("the validator is too busy to read updates");
           await sleep(retryDelayMs);
           continue;
         }
         for (const proven of reply.blocks) this.handleUpdates(proven);
         if (reply.blocks.length > 0 && this.tracker.deliveredHeight > after) {
+          this.resetUpdateFailures();
           const isShort = reply.blocks.length < fullPageBlockCount && this.tracker.hasGap;
           if (isShort && ++shortPageCount === maxShortPageCount) throw new Error("the pages of updates are short");
           continue;
@@ -248,7 +255,7 @@ export class AccountClient implements SessionHandler {
         if (++emptyReplyCount === maxEmptyReplyCount) this.reportMissingUpdates(after);
         await sleep(retryDelayMs);
       }
-      this.validatorsWithoutUpdates.clear();
+      this.resetUpdateFailures();
     } catch (error) {
       this.mayMissUpdates = true;
       link.close(toError(error));
@@ -256,12 +263,20 @@ export class AccountClient implements SessionHandler {
     this.isFetchingUpdates = false;
   }
 
+  private resetUpdateFailures(): void {
+    this.validatorsWithoutUpdates.clear();
+    this.firstBusyTimeMs = undefined;
+  }
+
   private reportMissingUpdates(after: bigint): never {
     const reason = `the updates above height ${after} are not served, and may have been pruned`;
+    const { validator, head } = this.session;
     // During a halt, validators also fail reads of an account whose latest update is executed but not yet certified.
-    if (this.session.validator !== undefined && !this.session.head.isStalled)
-      this.validatorsWithoutUpdates.add(this.session.validator.index);
-    if (this.context.verifier.getCommittee().exceedsThirds(this.validatorsWithoutUpdates, 2))
+    if (validator === undefined || head.isStalled) throw new Error(reason);
+    // Validators prune at different heights, so the rotation must have passed every one.
+    const hasAskedAll = this.validatorsWithoutUpdates.has(validator.index);
+    this.validatorsWithoutUpdates.add(validator.index);
+    if (hasAskedAll && this.context.verifier.getCommittee().exceedsThirds(this.validatorsWithoutUpdates, 2))
       this.listener.onFatalError(reason);
     throw new Error(reason);
   }

@@ -170,6 +170,22 @@ test("the trader closes when the validators no longer serve its updates", async 
   assert.throws(() => trader.cancelOrder({ clientOrderId: 1n, market: 0 }), /updates above height 0 are not served/);
 });
 
+test("K3: the trader asks every validator for its updates, and waits for one that is busy", async (context) => {
+  const addresses = [];
+  let busyCount = 0;
+  // Only the fourth validator that it asks holds them, and that one is busy during its whole first connection.
+  const openTransport = interceptMessages((message, address) => {
+    if (message.kind !== "updatesReply") return message;
+    if (!addresses.includes(address)) addresses.push(address);
+    if (address !== addresses[3]) return { ...message, failure: "unavailable", blocks: [] };
+    return ++busyCount <= 5 ? { ...message, failure: "over_quota", blocks: [] } : message;
+  });
+  const trader = await connectTrader(context, devnet, keys, { openTransport, resumeAfter: 0n });
+  const hasFirstUpdate = () => trader.updates[0]?.previousHeight === 0n;
+  await waitUntil("the trader has decided", () => hasFirstUpdate() || trader.getStatus().state === "closed");
+  assert.ok(hasFirstUpdate());
+});
+
 test("busy validators neither close the trader nor count as having no updates", async (context) => {
   const openTransport = interceptMessages((message) =>
     message.kind === "updatesReply" ? { ...message, failure: "over_quota", blocks: [] } : message,

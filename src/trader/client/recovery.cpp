@@ -13,7 +13,10 @@ constexpr size_t max_fetch_count = 64;
 // A validator can announce an update a moment before its archive holds it.
 constexpr size_t max_empty_reply_count = 3;
 constexpr Duration min_fetch_duration = 5s;
+// For one validator's next answer.
 constexpr Duration retention_search_timeout = 3s;
+// A validator that is busy may be searching hours of updates. A faulty one can claim so for this long.
+constexpr Duration max_busy_duration = 300s;
 constexpr size_t full_page_block_count = 32;
 
 constexpr size_t max_drop_round_count = 16;
@@ -163,6 +166,20 @@ uint64_t Recovery::RetentionSearch::get_step_blocks() const {
   return std::min(max_step_blocks, (std::max(available_height, unavailable_height) - unavailable_height).value / 2);
 }
 
+// Validators prune at different heights, so each in turn is asked for older updates than those found so far.
+bool Recovery::try_continue_search(Fetch& fetch, const UpdateStream& stream, size_t target_count) const {
+  const std::optional<RetentionSearch>& search = fetch.search;
+  const bool is_on_target = search && search->attempt_index == fetch.attempt_index;
+  if (is_on_target && search->get_step_blocks() > 0 && poll_time_ < search->deadline) return true;
+  fetch.attempt_index = search ? search->attempt_index + 1 : 0;
+  fetch.deadline.reset();
+  fetch.search = RetentionSearch{.unavailable_height = stream.get_delivered_height(),
+                                 .available_height = stream.get_gap_end(context_.head.get_height()),
+                                 .deadline = poll_time_ + retention_search_timeout,
+                                 .attempt_index = fetch.attempt_index};
+  return fetch.attempt_index < target_count && fetch.search->get_step_blocks() > 0;
+}
+
 bool Recovery::poll_fetch(AccountIndex account, Fetch& fetch, const std::vector<ValidatorInfo>& targets,
                           Duration timeout) {
   if (fetch.deadline && poll_time_ >= *fetch.deadline && !(fetch.asked && links_.is_receiving_from(*fetch.asked))) {
@@ -173,17 +190,11 @@ bool Recovery::poll_fetch(AccountIndex account, Fetch& fetch, const std::vector<
   if (fetch.asked || poll_time_ < fetch.next_request_time) return false;
 
   const Account& state = context_.accounts[account];
-  protocol::Height after = state.stream->get_delivered_height();
-  if (!fetch.search && poll_time_ - fetch.start_time >= min_fetch_duration &&
-      context_.has_stake(fetch.lacking, protocol::Threshold::quorum)) {
-    fetch.search = RetentionSearch{after, state.stream->get_gap_end(context_.head.get_height()),
-                                   poll_time_ + retention_search_timeout};
-    fetch.attempt_index = 0;
-  }
-  if (fetch.search) {
-    if (fetch.search->get_step_blocks() == 0 || poll_time_ >= fetch.search->deadline) return true;
-    after = fetch.search->available_height - fetch.search->get_step_blocks();
-  }
+  const bool is_unavailable = poll_time_ - std::max(fetch.start_time, fetch.busy_time) >= min_fetch_duration &&
+                              context_.has_stake(fetch.lacking, protocol::Threshold::quorum);
+  if ((fetch.search || is_unavailable) && !try_continue_search(fetch, *state.stream, targets.size())) return true;
+  const protocol::Height after = fetch.search ? fetch.search->available_height - fetch.search->get_step_blocks()
+                                              : state.stream->get_delivered_height();
 
   const ValidatorInfo& target = targets[fetch.attempt_index % targets.size()];
   if (request_counts_[target.index] >= max_fetch_count) return false;
@@ -220,12 +231,18 @@ void Recovery::on_updates_reply(Link& link, AccountIndex account, const protocol
   fetch.deadline.reset();
   fetch.next_request_time = now + retry_delay;
   if (reply.failure == protocol::ReadFailure::over_quota) {
-    fetch.next_request_time =
-        now + std::min(max_busy_retry_delay, retry_delay * static_cast<int64_t>(++fetch.attempt_index));
+    if (now - fetch.start_time < max_busy_duration) fetch.busy_time = now;
+    if (fetch.search) {
+      fetch.search->deadline = std::max(fetch.search->deadline, fetch.busy_time + retention_search_timeout);
+    } else {
+      fetch.next_request_time =
+          now + std::min(max_busy_retry_delay, retry_delay * static_cast<int64_t>(++fetch.attempt_index));
+    }
   } else if (std::optional<RetentionSearch>& search = fetch.search) {
     const protocol::Height after = search->available_height - search->get_step_blocks();
     (reply.failure ? search->unavailable_height : search->available_height) = after;
     search->max_step_blocks += search->get_step_blocks();
+    search->deadline = now + retention_search_timeout;
     fetch.next_request_time = now;
   } else if (reply.failure || stream.has_proven_gap()) {
     // During a halt, validators also fail reads of an account whose latest update is executed but not yet certified.

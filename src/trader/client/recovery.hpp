@@ -44,7 +44,8 @@ class Recovery {
     protocol::Height unavailable_height;  // The updates after it are not served.
     protocol::Height available_height;
     Instant deadline;
-    uint64_t max_step_blocks = 1'024;  // Small at first, because a request that fails costs a validator the most.
+    size_t attempt_index = 0;      // Selects the validator that the heights above describe.
+    uint64_t max_step_blocks = 1;  // It doubles, so a validator that holds nothing older costs one request.
 
     uint64_t get_step_blocks() const;
   };
@@ -57,6 +58,7 @@ class Recovery {
     std::optional<protocol::ValidatorIndex> asked;
     std::set<protocol::ValidatorIndex> lacking;
     std::optional<RetentionSearch> search;
+    Instant busy_time;  // Of the last `over_quota` reply within max_busy_duration of `start_time`.
   };
   struct DropRound {
     DropTally tally;
@@ -67,6 +69,8 @@ class Recovery {
 
   std::optional<AccountIndex> take_queued_gap();
   void start_fetches(const std::vector<protocol::ValidatorInfo>& targets);
+  // Returns false once every validator has been searched.
+  bool try_continue_search(Fetch& fetch, const UpdateStream& stream, size_t target_count) const;
   // Returns true when the fetch has ended.
   bool poll_fetch(AccountIndex account, Fetch& fetch, const std::vector<protocol::ValidatorInfo>& targets,
                   Duration timeout);
