@@ -116,6 +116,24 @@ TEST_F(BlockAge, RestartWithASlowClockDoesNotReportAHaltedChainAsLive) {
       cluster->scheduler.run_until([&] { return get_reader_status().state == protocol::ChainState::live; }, 3s));
 }
 
+// Every wall clock is set back, so their median does not help either.
+TEST_F(BlockAge, ComesFromPeersAfterARebootInAHalt) {
+  halt_chain();
+  run_for(10s);
+  for (Host& host : cluster->hosts) host.conditions.clock_skew_ms = -60'000;
+  cluster->kill(get_host(1));
+  cluster->kill(get_host(2));
+  filter_messages(
+      [](const transport::PeerMessage& message) { return is_outside_consensus(message) || is_heartbeat(message); });
+  cluster->cut_power(get_host(3));
+  cluster->start(get_host(3));
+  ASSERT_TRUE(wait_until([&] { return get_reader_status().finalized_height > Height(0); }));
+  run_for(1s);
+  EXPECT_GE(get_reader_status().age, halt_duration + 11s);
+  EXPECT_LE(get_reader_status().age, get_host(0).validator->get_status().age + 100ms);
+  cluster->start_all();
+}
+
 TEST_F(BlockAge, IsNotUnderstatedAfterAForwardStepThatTheReaderMissed) {
   isolate_reader();
   restart_hosts({0, 1, 2}, 60'000);

@@ -13,9 +13,23 @@ failed before the fix. With it, the tester's script stopped the validator at eac
 
 **Cost.** A catch-up below the highest final block also takes one sync for up to 32 blocks. It was not timed.
 
-**Still open.** A validator that knows a final block above the other branch's end, but no hash between the fork and that end, still joins.
-`ForkTest.KnownIssueD32AFinalBlockWithoutAncestorsIsComparedWithAShorterBranch` shows that for one that had not fetched those blocks, and so had not served them. By reading, the halt can follow as before.
-Also by reading, a power loss leaves the same gap for served blocks of its last second, if they came from consensus, or if over 256 later ones displaced them from `fetched-blocks`.
+## A final block above a gap
 
-No fix of that was tried, for lack of time. The design to try: keep each hash until its result is synced, record consensus's blocks too, and neither execute nor vote on a peer's blocks
-while a higher final block cannot be linked to them. The last step needs care: after a power loss on many validators, an honest chain can also have a final block above every peer's stored height.
+A validator that knew a final block above the other branch's end, but no hash between the fork and that end, still joined. Recording more hashes cannot close that: it may never have had them.
+
+**Rule.** Nothing in a gap below a known final block is taken from a peer until the peer has shown that block's certificate, or parent hashes have closed the gap. That covers fetched blocks and snapshots.
+After a start, a peer is also not cleared for consensus while its compared height lies below such a gap. The block of the safety record now counts for that. The other branch grows, reaches the known height, and is then
+compared as usual, so the validator writes `fork-evidence` without having executed a block of it.
+
+After a power loss everywhere, an honest chain also has a final block above every peer's stored height. Its ancestors are in the batch logs of the quorum that voted for them, so the validator links them
+from its own log, and asks peers for the rest by hash.
+
+| Other option | Why not |
+|---|---|
+| Hold blocks at execution until they link | Blocks of the other branch that arrive out of order look like known final ones. So the gate is on the request |
+| Prove the fork from a lower block with a later time or round | It gives evidence sooner, but fails for concurrent branches and wrong clocks, so the gate is needed anyway |
+| Remember that some peer once confirmed the block | That peer may be the one that returns on an older disk. The answer is per peer, and is dropped when its stored height falls |
+
+**Cost.** One round trip per peer before the first fetch below a gap. A peer that has passed the height but does not store it counts as agreeing after 2 s, as for snapshots; the backfill then compares.
+
+**Tests.** `ShorterBranchTest`, which replaces the expected failure.

@@ -18,5 +18,7 @@ than the blocks would never report one. So each report waits for its own write. 
 A block below the highest final one does not wait, since that one commits to it. A node that has no safety record yet, and so does not vote, still takes consensus's blocks unsynced.
 `PowerLossForkTest.AFetchedBlockIsComparedAfterTheRestart` fails with the fix taken out. It replaces the expected failure, which restored an older disk and so undid synced writes too.
 
+**Fourth fix.** Consensus marks a final block that no safety record holds, and the ledger passes it through `fetched-blocks` too. `PowerLossForkTest.ABlockThatNoSafetyRecordHoldsIsComparedAfterTheRestart` covers the ledger's half.
+
 **Cost.** One more sync per block, before finality. In the simulator, the mean age of the newest block went from 78 to 79 ms with a disk latency of 2 ms, from 83 to 89 with 10 ms, and from 95 to 123
 with 30 ms. The rate stayed at 20 blocks a second. It was not timed on real disks. Fetching ahead of consensus takes one sync for up to 32 blocks.

@@ -43,6 +43,12 @@ std::optional<uint64_t> RangeSet::get_last() const {
   return ranges_.rbegin()->second;
 }
 
+std::optional<uint64_t> RangeSet::find_next_present(uint64_t value) const {
+  if (contains(value)) return value;
+  const auto next = ranges_.upper_bound(value);
+  return next != ranges_.end() ? std::optional(next->first) : std::nullopt;
+}
+
 uint64_t RangeSet::find_next_absent(uint64_t value) const {
   return contains(value) ? std::prev(ranges_.upper_bound(value))->second + 1 : value;
 }

@@ -18,6 +18,8 @@ class RangeSet {
   std::optional<uint64_t> get_last() const;
   // The lowest value at or above `value` that is not in the set.
   uint64_t find_next_absent(uint64_t value) const;
+  // The lowest value at or above `value` that is in the set.
+  std::optional<uint64_t> find_next_present(uint64_t value) const;
   // From first to last, both inclusive. No two ranges are adjacent.
   const std::map<uint64_t, uint64_t>& get_ranges() const { return ranges_; }
 

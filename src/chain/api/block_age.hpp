@@ -12,12 +12,15 @@ struct AgeEvidence {
   Instant started_at;          // of this process
   uint64_t block_time_ms = 0;  // 0 for the genesis block
   std::optional<Instant> time_before_finality{};
+  // The same as an earlier process of this boot or a peer measured it. It can be far too early, so it only raises an
+  // estimate.
+  std::optional<Instant> inherited_time{};
 };
 
 struct BlockAge {
   Duration duration{};
-  // If true, only wall clocks date the block, and `duration` is above every threshold of a stall. Otherwise it is an
-  // upper bound on the time since the block became final.
+  // If true, this process has not measured the age, and `duration` is above every threshold of a stall. If false, or
+  // with an inherited time, it is an upper bound on the time since the block became final.
   bool is_estimated = false;
 };
 

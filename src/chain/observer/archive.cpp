@@ -1,5 +1,7 @@
 #include "observer/archive.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "api/range_endpoints.hpp"
@@ -19,10 +21,13 @@ constexpr size_t max_scanned_count = 4 * api::max_lookup_output_count;
 constexpr size_t buckets_per_task = 64;
 constexpr size_t heights_per_task = 256;
 constexpr size_t heights_per_index_step = 64;
+constexpr size_t heights_per_rebuild_step = 4096;
+constexpr std::array permanent_parts{ResultPart::block, ResultPart::certificate, ResultPart::outputs,
+                                     ResultPart::output_paths};
 
 tl::unexpected<storage::StorageError> make_history_error() {
   return make_storage_error(ErrorKind::damaged,
-                            "the history file is damaged: delete the directory \"index\" to rebuild it");
+                            "the history file is damaged: delete the directory \"index\" if this lasts");
 }
 
 // Runs `run_range` on ranges that cover [0, count), and concatenates the results in order.
@@ -78,9 +83,8 @@ Result<std::unique_ptr<Archive>> Archive::open(const ObserverConfig& config, con
   TUVALO_TRY(file_system.create_directory(index_directory));
   archive->index_ = TUVALO_TRY(TagIndex::open(index_directory / "tags"));
   archive->address_index_ = TUVALO_TRY(AddressIndex::open(index_directory / "addresses"));
-  archive->history_file_.emplace(
-      TUVALO_TRY(file_system.open_file(index_directory / "history", storage::OpenMode::create)));
-  TUVALO_TRY(file_system.sync_directory(index_directory));
+  archive->history_path_ = index_directory / "history";
+  TUVALO_TRY(archive->history_file_.open(archive->history_path_));
   TUVALO_TRY(archive->load_progress(chain_id, config.data_directory));
   archive->results_ = TUVALO_TRY(storage::ResultStore::open(file_system, {config.data_directory / "results"}));
   TUVALO_TRY(check_stored_genesis(config, *archive->results_));
@@ -109,7 +113,7 @@ Result<> Archive::load_progress(const protocol::ChainId& chain_id, const storage
   }
   output_counts_ = TUVALO_TRY(index_->read_output_counts());
   const std::optional<crypto::MerkleAccumulator> history =
-      history_file_->read_accumulator(progress_.last_block->height.value);
+      history_file_.read_accumulator(progress_.last_block->height.value);
   if (history && history->get_root() == progress_.history.get_root() && has_every_epoch(output_counts_, progress_) &&
       TUVALO_TRY(index_->has_all_outputs(progress_.last_block->height, output_counts_))) {
     return {};
@@ -123,7 +127,7 @@ Result<> Archive::load_progress(const protocol::ChainId& chain_id, const storage
 StorageResult<> Archive::start_from_checkpoint(const VerifiedResult& checkpoint,
                                                const crypto::MerkleAccumulator& history, WorkerPool& pool) {
   const protocol::ResultHeader& header = checkpoint.result.certificate.header;
-  TUVALO_TRY(history_file_->put_peaks(history));
+  TUVALO_TRY(history_file_.put_peaks(history));
   {
     const std::lock_guard lock(mutex_);
     progress_.first_height = header.height;
@@ -169,7 +173,7 @@ StorageResult<> Archive::append_result(const VerifiedResult& verified, std::span
   TUVALO_TRY(indexed);
   TUVALO_TRY(index_->add_market_height(verified.result));
   crypto::MerkleAccumulator history = progress_.history;
-  TUVALO_TRY(history_file_->append_leaf(history, header.hash));
+  TUVALO_TRY(history_file_.append_leaf(history, header.hash));
   const std::lock_guard lock(mutex_);
   progress_.history = std::move(history);
   progress_.last_block = verified.result.block;
@@ -188,7 +192,7 @@ StorageResult<> Archive::sync() {
   const std::lock_guard lock(sync_mutex_);
   TUVALO_TRY(log_->sync());
   TUVALO_TRY(results_->sync());
-  TUVALO_TRY(history_file_->sync());
+  TUVALO_TRY(history_file_.sync());
   TUVALO_TRY(index_->commit(storage::make_frame(storage::FrameType::observer_progress, encode(progress_)),
                             std::exchange(changed_counts_, {})));
   log_->release(*progress_.last_block);
@@ -219,6 +223,62 @@ StorageResult<bool> Archive::extend_indexes() {
   return height <= progress.last_block->height;
 }
 
+StorageResult<> Archive::probe_files() {
+  if (!(index_->has_all_files() && address_index_->has_all_files()) && !has_lost_index_files_.exchange(true))
+    spdlog::error("the index has lost a file: stop the observer, and delete the directory \"index\" to rebuild it");
+  const Progress progress = get_progress();
+  bool is_history_intact = history_file_.is_at_path();
+  const auto is_authentic = [&](const protocol::ResultCertificate& certificate) {
+    const Height height = certificate.header.height;
+    if (height < progress.first_height || height > progress.last_block->height) return true;
+    const std::optional<crypto::Hash> root = history_file_.read_proven_leaf(height.value - 1, progress.history);
+    is_history_intact &= root.has_value();
+    return root.value_or(certificate.header.hash) == certificate.header.hash;
+  };
+  TUVALO_TRY(results_->probe_files(is_authentic));
+  // A truncation removes the newest nodes, and the next appends leave zeros in their place.
+  for (Height height = std::max(probed_history_height_, progress.first_height); height <= progress.last_block->height;
+       height = height + 1 + (progress.last_block->height - height).value / 2) {
+    is_history_intact &= history_file_.read_proven_leaf(height.value - 1, progress.history).has_value();
+  }
+  probed_history_height_ = progress.last_block->height;
+  if (is_history_intact || is_rebuilding_history_.exchange(true)) return {};
+  spdlog::warn("{} is missing or damaged; rebuilding it from the stored results", history_path_.string());
+  // The peaks before a checkpoint cannot be computed, so they are copied from the old file if that is intact.
+  rebuilt_history_ = history_file_.read_accumulator(progress.first_height.value - 1);
+  TUVALO_TRY(history_file_.open(history_path_));
+  return rebuilt_history_ ? history_file_.put_peaks(*rebuilt_history_) : StorageResult<>();
+}
+
+StorageResult<bool> Archive::rebuild_history() {
+  for (size_t count = 0; rebuilt_history_ && count < heights_per_rebuild_step; ++count) {
+    const Height height(rebuilt_history_->get_leaf_count() + 1);
+    if (height > get_progress().last_block->height) {
+      rebuilt_history_.reset();
+      is_rebuilding_history_ = false;
+      break;
+    }
+    const protocol::ResultCertificate certificate = TUVALO_TRY(results_->get_certificate(height));
+    if (certificate.header.history_root != rebuilt_history_->get_root()) return make_history_error();
+    TUVALO_TRY(history_file_.append_leaf(*rebuilt_history_, certificate.header.hash));
+  }
+  return rebuilt_history_.has_value();
+}
+
+Height Archive::get_history_start_height() const {
+  const Progress progress = get_progress();
+  const uint64_t last_height = progress.last_block->height.value;
+  uint64_t start_height = progress.first_height.value;
+  for (const ResultPart part : permanent_parts) {
+    const RangeSet heights = results_->get_heights(part);
+    const auto& ranges = heights.get_ranges();
+    start_height =
+        std::max(start_height,
+                 heights.contains(last_height) ? std::prev(ranges.upper_bound(last_height))->first : last_height + 1);
+  }
+  return Height(start_height);
+}
+
 Progress Archive::get_progress() const {
   const std::lock_guard lock(mutex_);
   return progress_;
@@ -227,8 +287,7 @@ Progress Archive::get_progress() const {
 std::optional<Height> Archive::find_damaged_height(Height first_height) const {
   const Progress progress = get_progress();
   uint64_t absent = UINT64_MAX;
-  for (const ResultPart part :
-       {ResultPart::block, ResultPart::certificate, ResultPart::outputs, ResultPart::output_paths}) {
+  for (const ResultPart part : permanent_parts) {
     absent = std::min(
         absent, results_->get_heights(part).find_next_absent(std::max(first_height, progress.first_height).value));
   }
@@ -300,7 +359,7 @@ Result<api::LookupReply, HttpError> Archive::look_up_buckets(const api::LookupRe
     boost::unordered_flat_map<std::pair<uint8_t, uint64_t>, std::optional<crypto::Hash>> nodes;
     const crypto::MerkleNodeReader read_node = [&](uint8_t level, uint64_t index) {
       std::optional<crypto::Hash>& node = nodes[{level, index}];
-      if (!node) node = history_file_->read_node(level, index);
+      if (!node) node = history_file_.read_node(level, index);
       return node;
     };
     api::LookupReply reply;
@@ -313,7 +372,7 @@ Result<api::LookupReply, HttpError> Archive::look_up_buckets(const api::LookupRe
 
 Result<crypto::MerkleAccumulator, HttpError> Archive::get_history(Height height) const {
   const protocol::Hashed<protocol::ResultHeader> header = TUVALO_TRY(get_header(height));
-  std::optional<crypto::MerkleAccumulator> history = history_file_->read_accumulator(height.value - 1);
+  std::optional<crypto::MerkleAccumulator> history = history_file_.read_accumulator(height.value - 1);
   if (!history || history->get_root() != header.history_root) return make_history_error();
   return std::move(*history);
 }
@@ -338,7 +397,7 @@ Result<api::ProvenPublicResult, HttpError> Archive::prove_public_result(Height h
     return tl::unexpected(HttpError(400, fmt::format("height {} is above tip {}", height, tip_height)));
   TUVALO_TRY(get_header(height));
   const protocol::Hashed<protocol::ResultHeader> tip = TUVALO_TRY(get_header(tip_height));
-  const crypto::MerkleNodeReader read_node = std::bind_front(&HistoryFile::read_node, &*history_file_);
+  const crypto::MerkleNodeReader read_node = std::bind_front(&HistoryFile::read_node, &history_file_);
   api::ProvenHeight proof = TUVALO_TRY(prove_outputs(height, {}, tip, read_node));
   api::PublishedResult published = TUVALO_TRY(api::read_published_result(*results_, height));
   return api::ProvenPublicResult{std::move(proof), std::move(published.public_result)};

@@ -59,7 +59,15 @@ class Archive {
   // Returns whether more remain. One thread calls it, which need not be the writer.
   [[nodiscard]] StorageResult<bool> extend_indexes();
 
+  // Checks the indexes' files and the next files of results. The thread that calls rebuild_history() calls it.
+  [[nodiscard]] StorageResult<> probe_files();
+  // Writes some nodes of a damaged history file again. Returns whether more remain.
+  [[nodiscard]] StorageResult<bool> rebuild_history();
+
   Progress get_progress() const;
+  // Every result from this height on is stored.
+  protocol::Height get_history_start_height() const;
+  bool has_damaged_index() const { return has_lost_index_files_ || is_rebuilding_history_; }
   // The first height from `first_height` on that damage removed.
   std::optional<protocol::Height> find_damaged_height(protocol::Height first_height = {}) const;
   storage::ResultStore& get_results() const { return *results_; }
@@ -90,7 +98,12 @@ class Archive {
   std::unique_ptr<storage::BatchLog> log_;
   std::unique_ptr<TagIndex> index_;
   std::unique_ptr<AddressIndex> address_index_;
-  std::optional<HistoryFile> history_file_;
+  storage::Path history_path_;
+  HistoryFile history_file_;
+  protocol::Height probed_history_height_;
+  std::optional<crypto::MerkleAccumulator> rebuilt_history_;
+  std::atomic<bool> is_rebuilding_history_ = false;
+  std::atomic<bool> has_lost_index_files_ = false;
   OutputCounts changed_counts_;                // since the last sync
   std::atomic<uint64_t> backfill_height_ = 0;  // the highest whose market changes are not indexed
 

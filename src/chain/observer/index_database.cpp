@@ -100,6 +100,25 @@ std::unique_ptr<rocksdb::Iterator> IndexDatabase::create_iterator(bool fills_cac
   return std::unique_ptr<rocksdb::Iterator>(database_->NewIterator(options));
 }
 
+bool IndexDatabase::has_all_files() const {
+  // A compaction would otherwise remove listed files.
+  if (!database_->DisableFileDeletions().ok()) return false;
+  std::vector<rocksdb::LiveFileMetaData> tables;
+  database_->GetLiveFilesMetaData(&tables);
+  std::vector<std::string> names;
+  uint64_t manifest_bytes = 0;
+  bool has_all = database_->GetLiveFiles(names, &manifest_bytes, false).ok();
+  const auto has_file = [this](const std::string& name, uint64_t min_bytes) {
+    std::error_code error;
+    return std::filesystem::file_size(directory_.string() + name, error) >= min_bytes && !error;
+  };
+  for (const rocksdb::LiveFileMetaData& table : tables) has_all = has_all && has_file(table.name, table.size);
+  for (const std::string& name : names) {
+    if (name.starts_with("/MANIFEST")) has_all = has_all && has_file(name, manifest_bytes);
+  }
+  return database_->EnableFileDeletions(false).ok() && has_all;
+}
+
 StorageResult<> IndexDatabase::check_status(const rocksdb::Status& status) const {
   if (status.ok()) return {};
   if (!status.IsCorruption())

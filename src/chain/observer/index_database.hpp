@@ -31,6 +31,8 @@ class IndexDatabase {
   [[nodiscard]] storage::StorageResult<> put_value(const std::string& key, const std::string& value);
   [[nodiscard]] storage::StorageResult<std::optional<std::string>> read_value(const std::string& key) const;
   std::unique_ptr<rocksdb::Iterator> create_iterator(bool fills_cache = true) const;
+  // Whether every table and the manifest that the database needs to open again are in its directory, and whole.
+  bool has_all_files() const;
   // The error names the directory.
   [[nodiscard]] storage::StorageResult<> check_status(const rocksdb::Status& status) const;
 

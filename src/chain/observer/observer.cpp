@@ -118,6 +118,8 @@ Result<std::unique_ptr<Observer>> Observer::start(ObserverConfig config, net::Ru
 void Observer::report_failure(const Error& error) { std::call_once(failure_flag_, on_failure_, error); }
 
 void Observer::repair_archive(net::Loop& loop) {
+  if (const auto time = follower_->get_ages().find_time_before_finality(archive_->get_progress().last_block->height))
+    finality_time_file_.save_time(*time);
   const StorageResult<Duration> delay = repairer_->repair_next(clock_.get_now());
   if (!delay) return report_failure(delay.error());
   loop.post_after(*delay, [this, &loop] { repair_archive(loop); });
@@ -154,7 +156,8 @@ void Observer::handle_request(net::HttpRequest request, std::shared_ptr<net::Htt
 api::ChainTip Observer::get_tip() const {
   const protocol::BlockPtr block = archive_->get_progress().last_block;
   const api::AgeEvidence evidence{started_at_, block->time_ms,
-                                  follower_->get_ages().find_time_before_finality(block->height)};
+                                  follower_->get_ages().find_time_before_finality(block->height),
+                                  finality_time_file_.get_inherited_time()};
   const api::BlockAge age = api::compute_block_age(evidence, clock_.get_now(), clock_.get_wall_time_ms());
   return {block->height, static_cast<uint64_t>(age.duration / 1ms), age.is_estimated};
 }
@@ -166,7 +169,10 @@ net::HttpResponse Observer::get_status(bool is_health_check) const {
                                  : is_stalled                            ? "stalled"
                                                                          : "live";
   const uint64_t first_height = archive_->get_progress().first_height.value;
-  const bool has_damaged_results = archive_->find_damaged_height().has_value();
+  const uint64_t start_height = archive_->get_history_start_height().value;
+  const bool has_damaged_results = start_height > first_height;
+  const bool has_damaged_index = archive_->has_damaged_index();
+  const bool is_healthy = state == "live" && !has_damaged_results && !has_damaged_index;
   return public_api_->make_json_response({{"state", state},
                                           {"epoch", block->epoch.value},
                                           {"leader", block->proposer},
@@ -174,10 +180,11 @@ net::HttpResponse Observer::get_status(bool is_health_check) const {
                                           {"release", protocol::get_release()},
                                           {"protocol_version", block->version},
                                           {"supported_protocol_version", protocol::get_supported_version()},
-                                          {"history_start_height", first_height},
+                                          {"history_start_height", start_height},
                                           {"first_height", first_height},
-                                          {"has_damaged_results", has_damaged_results}},
-                                         is_health_check && (state != "live" || has_damaged_results) ? 503 : 200);
+                                          {"has_damaged_results", has_damaged_results},
+                                          {"has_damaged_index", has_damaged_index}},
+                                         is_health_check && !is_healthy ? 503 : 200);
 }
 
 net::HttpResponse Observer::get_metrics() const {

@@ -3,6 +3,7 @@
 
 #include <atomic>
 
+#include "api/finality_time_file.hpp"
 #include "net/runtime.hpp"
 #include "observer/follower.hpp"
 #include "observer/repairer.hpp"
@@ -40,6 +41,8 @@ class Observer {
   std::function<void(Error)> on_failure_;
   std::once_flag failure_flag_;
   std::unique_ptr<Archive> archive_;
+  api::FinalityTimeFile finality_time_file_{storage::get_posix_file_system(), config_.data_directory,
+                                            api::read_boot_id()};
   std::optional<Follower> follower_;
   std::optional<Repairer> repairer_;
   std::optional<UpstreamProbe> probe_;

@@ -77,6 +77,9 @@ StorageResult<Duration> Repairer::repair_next(Instant now) {
     TUVALO_TRY(scrub_results());
     if (config_.max_body_bytes > 0) TUVALO_TRY(scrub_bodies(now));
   }
+  // It waits for the follower to repair a result that it cannot read.
+  const StorageResult<bool> is_rebuilding = archive_.rebuild_history();
+  if (has_error(is_rebuilding, ErrorKind::fatal)) return tl::unexpected(is_rebuilding.error());
   probe_sources();
   size_t repaired_count = 0;
   size_t unrepaired_count = 0;
@@ -93,13 +96,13 @@ StorageResult<Duration> Repairer::repair_next(Instant now) {
   uint64_t height_count = 0;
   for (const auto& [first, last] : incomplete_heights_.get_ranges()) height_count += last - first + 1;
   incomplete_height_count_ = height_count;
-  return repaired_count == max_repaired_height_count ? 0ms : repair_interval;
+  return repaired_count == max_repaired_height_count || is_rebuilding.value_or(false) ? 0ms : repair_interval;
 }
 
 // The follower fetches what this finds.
 StorageResult<> Repairer::scrub_results() {
   const storage::ResultStore& results = archive_.get_results();
-  TUVALO_TRY(results.probe_files());
+  TUVALO_TRY(archive_.probe_files());
   const Progress progress = archive_.get_progress();
   scrub_epoch_ = scrub_epoch_ < progress.last_block->epoch ? scrub_epoch_ + 1 : protocol::Epoch(1);
   std::ignore = results.get_epoch_proof(scrub_epoch_);

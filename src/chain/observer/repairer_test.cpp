@@ -205,6 +205,46 @@ TEST_F(RepairTest, EachKindOfDamageToEachFileIsRepairedOrNamed) {
   }
 }
 
+TEST_F(RepairTest, AFileThatARunningObserverLosesIsReportedAndRepaired) {
+  is_holder_down = false;
+  TestObserver observer(chain.genesis, {connect_holder()});
+  const auto run_chain = [&](int block_count) {
+    for (; block_count > 0; --block_count) {
+      add_blocks(1);
+      observer.poll_upstream(1);
+    }
+  };
+  run_chain(3);
+  for (const std::string name : {"results/outputs/000000000000.heights", "index/history"}) {
+    for (const bool is_removed : {false, true}) {
+      SCOPED_TRACE(fmt::format("{}, is_removed {}", name, is_removed));
+      const fs::path path = observer.config.data_directory / name;
+      is_removed ? void(fs::remove(path)) : fs::resize_file(path, 64);
+      require_value(observer.archive->probe_files());
+      EXPECT_EQ(observer.archive->has_damaged_index(), name == "index/history");
+      EXPECT_EQ(observer.archive->get_history_start_height(),
+                name == "index/history" ? Height(1) : chain.get_height() + 1);
+      run_chain(3);
+      EXPECT_FALSE(observer.archive->has_damaged_index());
+      EXPECT_EQ(observer.archive->get_history_start_height(), Height(1));
+      expect_complete(observer);
+    }
+  }
+}
+
+TEST_F(RepairTest, ALostTableOfTheIndexIsReported) {
+  TestObserver observer(chain);
+  observer.poll_upstream();
+  observer.restart();
+  observer.poll_upstream();
+  ASSERT_FALSE(observer.archive->has_damaged_index());
+  for (const fs::path& path : fs::directory_iterator(observer.config.data_directory / "index/tags")) {
+    if (path.extension() == ".sst") fs::remove(path);
+  }
+  observer.poll_upstream(1);
+  EXPECT_TRUE(observer.archive->has_damaged_index());
+}
+
 void fail_index_write(const storage::Path& directory) {
   auto index = require_value(TagIndex::open(directory));
   std::signal(SIGXFSZ, SIG_IGN);

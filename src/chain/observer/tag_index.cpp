@@ -165,6 +165,10 @@ StorageResult<bool> TagIndex::has_all_outputs(protocol::Height last_height, cons
 
 StorageResult<> TagIndex::erase_all() { return database_->erase_all(); }
 
+bool TagIndex::has_all_files() const { return database_->has_all_files(); }
+
+bool AddressIndex::has_all_files() const { return database_->has_all_files(); }
+
 AddressIndex::AddressIndex(std::unique_ptr<IndexDatabase> database) : database_(std::move(database)) {}
 AddressIndex::~AddressIndex() = default;
 

@@ -48,6 +48,7 @@ class TagIndex {
   [[nodiscard]] StorageResult<bool> has_all_outputs(protocol::Height last_height, const OutputCounts& counts) const;
   // For a damaged index, before any other thread uses it.
   [[nodiscard]] StorageResult<> erase_all();
+  bool has_all_files() const;
 
  private:
   explicit TagIndex(std::unique_ptr<IndexDatabase> database);
@@ -69,6 +70,7 @@ class AddressIndex {
   // The heights of `epoch` that may hold `address`, of which only a prefix is stored.
   [[nodiscard]] StorageResult<std::vector<protocol::Height>> find_heights(protocol::Epoch epoch,
                                                                           const crypto::StealthAddress& address) const;
+  bool has_all_files() const;
 
  private:
   explicit AddressIndex(std::unique_ptr<IndexDatabase> database);

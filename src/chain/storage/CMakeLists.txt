@@ -1,1 +1,1 @@
-tuvalo_add_library(storage PUBLIC tuvalo_protocol PRIVATE PkgConfig::xxhash)
+tuvalo_add_library(storage PUBLIC tuvalo_protocol PRIVATE PkgConfig::xxhash spdlog::spdlog)

@@ -2,6 +2,8 @@
 // records and the last segment only. Every start opens a new segment, so no position is ever written twice.
 #include "storage/batch_log.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 #include <mutex>
@@ -211,8 +213,21 @@ struct BatchLog::State {
     return options.directory / format_numbered_name(number, unsynced_suffix);
   }
 
+  // Requires append_mutex. The lost records stop being pending, so that their next append writes them again.
+  StorageResult<> replace_lost_segment() {
+    spdlog::warn("{} was removed, replaced or truncated; starting a new segment",
+                 get_segment_path(options.directory, segment).string());
+    {
+      const std::lock_guard lock(index_mutex);
+      boost::unordered::erase_if(pending, [&](const auto& entry) { return entry.second.location.segment == segment; });
+    }
+    TUVALO_TRY(file_system.create_directory(options.directory));
+    return start_segment();
+  }
+
   StorageResult<> sync() {
     std::unique_lock lock(append_mutex);
+    if (!file->is_intact(write_offset)) TUVALO_TRY(replace_lost_segment());
     const auto files = std::exchange(dirty_files, {});
     const bool must_sync_directory = std::exchange(is_directory_dirty, false);
     lock.unlock();

@@ -39,6 +39,16 @@ LogLocation append_height(BatchLog& log, uint64_t height) {
   return require_value(append_batch(log, make_test_batch(0, height)));
 }
 
+TEST(BatchLog, TheNextSyncReplacesASegmentThatWasLostWhileOpen) {
+  MemoryFileSystem disk;
+  const auto log = open_log(disk, 0).log;
+  require_value(disk.remove_file(get_segment_path("/log", append_height(*log, 1).segment)));
+  require_value(log->sync());
+  for (const uint64_t height : {1, 2}) append_height(*log, height);
+  require_value(log->sync());
+  EXPECT_THAT(get_pending_sequences(open_log(disk, 0), 2), ElementsAre(1, 2));
+}
+
 TEST(BatchLog, RecoversWhatFollowsTheFinalizedBlockAndWritesBodiesOnce) {
   MemoryFileSystem disk;
   auto log = open_log(disk, 0).log;

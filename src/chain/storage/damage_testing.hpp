@@ -1,6 +1,7 @@
 // The kinds of damage that every stored file is tested with.
 #pragma once
 
+#include "protocol/trading.hpp"
 #include "storage/storage_testing.hpp"
 
 namespace tuvalo::storage {

@@ -28,6 +28,10 @@ class File {
   // After one failure every later call fails, because the kernel may have discarded the unwritten pages.
   [[nodiscard]] virtual StorageResult<> sync() = 0;
   [[nodiscard]] virtual StorageResult<uint64_t> get_size() = 0;
+  // False once the file has been removed or replaced. Writes then still succeed, but no later open finds them.
+  virtual bool is_at_path() = 0;
+
+  bool is_intact(uint64_t min_size) { return is_at_path() && get_size().value_or(0) >= min_size; }
 };
 using FilePtr = std::shared_ptr<File>;
 

@@ -27,6 +27,8 @@ enum class FrameType : uint16_t {
   snapshot_hashes = 14,
   snapshot_votes = 15,
   retained_keys = 16,
+  first_update_height = 17,
+  finality_time = 18,
 };
 inline constexpr uint16_t format_version = 1;
 inline constexpr size_t frame_overhead_size = 16;

@@ -1,5 +1,9 @@
 #include "storage/height_log.hpp"
 
+#include <spdlog/spdlog.h>
+
+#include <ranges>
+
 #include "storage/format.hpp"
 
 namespace tuvalo::storage {
@@ -69,8 +73,12 @@ StorageResult<RangeSet> HeightLog::scan_heights() const {
 
 StorageResult<HeightLog::WritableFile*> HeightLog::open_writable(uint64_t height) {
   const uint64_t file_number = height / heights_per_file_;
-  if (const auto found = dirty_files_.find(file_number); found != dirty_files_.end()) return &found->second;
+  const auto found = dirty_files_.find(file_number);
+  if (found != dirty_files_.end() && found->second.file->is_intact(found->second.size)) return &found->second;
+  // New records would take the offsets of truncated ones, and hide the truncation.
+  TUVALO_TRY(check_file(file_number));
   const Path path = get_path(height);
+  TUVALO_TRY(file_system_.create_directory(directory_));
   FilePtr file = TUVALO_TRY(file_system_.open_file(path, OpenMode::create));
   const uint64_t size = TUVALO_TRY(file->get_size());
   StorageResult<FileHeader> header = read_header(*file, path);
@@ -92,9 +100,13 @@ StorageResult<> HeightLog::write_entry(File& file, uint64_t height, const IndexE
 StorageResult<HeightLog::IndexEntry> HeightLog::read_entry(File& file, uint64_t height) const {
   FixedBytes<entry_size> bytes{};
   TUVALO_TRY(file.read(get_entry_offset(height), bytes));
+  return decode_entry(bytes, height);
+}
+
+StorageResult<HeightLog::IndexEntry> HeightLog::decode_entry(ByteView bytes, uint64_t height) const {
   Decoder decoder(bytes);
   const auto entry = decoder.read<IndexEntry>();
-  if (decoder.read<uint64_t>() != compute_checksum(ByteView(bytes).first(entry_size - 8), height)) {
+  if (decoder.read<uint64_t>() != compute_checksum(bytes.first(entry_size - 8), height)) {
     return make_storage_error(ErrorKind::damaged, "{} is damaged: invalid index entry for height {}",
                               get_path(height).string(), height);
   }
@@ -108,6 +120,7 @@ StorageResult<> HeightLog::put_record(uint64_t height, ByteView record) {
   const IndexEntry entry{writable.size, record.size(), checksum};
   TUVALO_TRY(writable.file->write(entry.offset, record));
   writable.size += record.size();
+  if (file_sizes_) (*file_sizes_)[height / heights_per_file_] = writable.size;
   if (record.size() >= min_writeback_bytes) writable.file->start_writeback(entry.offset, record.size());
 
   const std::lock_guard lock(mutex_);
@@ -149,8 +162,7 @@ StorageResult<HeightLog::Extent> HeightLog::read_extent(uint64_t height) {
   const IndexEntry entry =
       replacement != replacements_.end() ? replacement->second : TUVALO_TRY(read_entry(*opened, height));
   const uint64_t size = TUVALO_TRY(opened->get_size());
-  // An empty record does not extend the file to its offset.
-  if (entry.size > 0 && (entry.size > size || entry.offset > size - entry.size)) {
+  if (!entry.is_within(size)) {
     return make_storage_error(ErrorKind::damaged, "{} is damaged: the record of height {} ends after the file",
                               get_path(height).string(), height);
   }
@@ -160,30 +172,61 @@ StorageResult<HeightLog::Extent> HeightLog::read_extent(uint64_t height) {
 StorageResult<HeightLog::Extent> HeightLog::find_extent(uint64_t height) {
   StorageResult<Extent> extent = forget_if_damaged(height, read_extent(height));
   if (!has_error(extent, ErrorKind::damaged)) return extent;
-  const uint64_t first_height = height - height % heights_per_file_;
-  for (uint64_t other = first_height; other < first_height + heights_per_file_; ++other) {
-    // Otherwise a repair between the lookup and its outcome would be forgotten.
-    const std::lock_guard write_lock(write_mutex_);
-    std::ignore = forget_if_damaged(other, read_extent(other));
-  }
+  const std::lock_guard write_lock(write_mutex_);
+  TUVALO_TRY(check_file(height / heights_per_file_));
   return extent;
 }
 
-StorageResult<> HeightLog::probe_files() {
-  const RangeSet heights = get_heights();
-  const std::map<uint64_t, uint64_t>& ranges = heights.get_ranges();
-  if (probe_height_ > heights.get_last()) probe_height_ = 0;
-  for (size_t count = 0; count < probed_file_count && probe_height_ <= heights.get_last(); ++count) {
-    const auto range = std::prev(ranges.upper_bound(probe_height_), heights.contains(probe_height_) ? 1 : 0);
-    const uint64_t first = std::max(probe_height_, range->first);
-    const uint64_t last = std::min(range->second, first - first % heights_per_file_ + heights_per_file_ - 1);
-    for (const uint64_t height : {first, last}) {
-      if (const auto extent = find_extent(height); has_error(extent, ErrorKind::fatal))
-        return tl::unexpected(extent.error());
-    }
-    probe_height_ = last + 1;
+StorageResult<std::vector<uint64_t>> HeightLog::find_lost_heights(uint64_t file_number) const {
+  const std::shared_lock lock(mutex_);
+  const uint64_t first_height = file_number * heights_per_file_;
+  const uint64_t end_height = first_height + heights_per_file_;
+  // By its path, because an open file outlasts its removal.
+  const StorageResult<FilePtr> file = file_system_.open_file(get_path(first_height), OpenMode::existing);
+  if (has_error(file, ErrorKind::fatal)) return tl::unexpected(file.error());
+  const uint64_t file_size = file ? TUVALO_TRY((*file)->get_size()) : 0;
+  Bytes index(heights_per_file_ * entry_size);
+  const bool has_index = file && (*file)->read(header_size, index);
+  const auto find_entry = [&](uint64_t height) -> StorageResult<IndexEntry> {
+    if (const auto found = replacements_.find(height); found != replacements_.end()) return found->second;
+    if (!has_index) return read_entry(**file, height);
+    return decode_entry(ByteView(index).subspan((height - first_height) * entry_size, entry_size), height);
+  };
+  std::vector<uint64_t> lost_heights;
+  for (uint64_t height = first_height; height < end_height; ++height) {
+    if (!heights_.contains(height)) continue;
+    const StorageResult<IndexEntry> entry = file ? find_entry(height) : tl::unexpected(file.error());
+    if (has_error(entry, ErrorKind::fatal)) return tl::unexpected(entry.error());
+    if (!entry || !entry->is_within(file_size)) lost_heights.push_back(height);
   }
+  return lost_heights;
+}
+
+StorageResult<> HeightLog::check_file(uint64_t file_number) {
+  const std::vector<uint64_t> lost_heights = TUVALO_TRY(find_lost_heights(file_number));
+  if (lost_heights.empty()) return {};
+  spdlog::warn("{} is missing or damaged: it lacks {} heights from {} to {}", get_path(lost_heights.front()).string(),
+               lost_heights.size(), lost_heights.front(), lost_heights.back());
+  for (const uint64_t height : lost_heights) forget_heights(height, height);
+  file_sizes_.reset();
+  close_readable_files();
   return {};
+}
+
+StorageResult<std::vector<uint64_t>> HeightLog::probe_files() {
+  const RangeSet heights = get_heights();
+  std::vector<uint64_t> probed_heights;
+  while (probed_heights.size() < probed_file_count) {
+    std::optional<uint64_t> height = heights.find_next_present(probe_height_);
+    if (!height) height = heights.get_first();
+    if (!height || std::ranges::count(probed_heights, *height) > 0) break;
+    const uint64_t file_number = *height / heights_per_file_;
+    const std::lock_guard write_lock(write_mutex_);
+    TUVALO_TRY(check_file(file_number));
+    probed_heights.push_back(*height);
+    probe_height_ = (file_number + 1) * heights_per_file_;
+  }
+  return probed_heights;
 }
 
 StorageResult<Bytes> HeightLog::get_record(uint64_t height) {
@@ -246,19 +289,48 @@ StorageResult<RangeSet> HeightLog::sync() {
   return heights;
 }
 
-StorageResult<> HeightLog::prune(uint64_t first_kept_height) {
-  const uint64_t first_kept_file_height = first_kept_height - first_kept_height % heights_per_file_;
-  if (first_kept_file_height == 0) return {};
-  {
-    const std::lock_guard write_lock(write_mutex_);
-    dirty_files_.erase(dirty_files_.begin(), dirty_files_.lower_bound(first_kept_height / heights_per_file_));
-    forget_heights(0, first_kept_file_height - 1);
-    close_readable_files();
-  }
+StorageResult<> HeightLog::load_file_sizes() {
+  if (file_sizes_) return {};
+  TUVALO_TRY(file_system_.create_directory(directory_));
+  std::map<uint64_t, uint64_t> sizes;
   const std::vector<uint64_t> first_heights = TUVALO_TRY(list_numbered_files(file_system_, directory_, file_suffix));
   for (const uint64_t first_height : first_heights) {
-    if (first_height < first_kept_file_height) TUVALO_TRY(file_system_.remove_file(get_path(first_height)));
+    const StorageResult<uint64_t> size =
+        file_system_.open_file(get_path(first_height), OpenMode::existing).and_then([](const FilePtr& file) {
+          return file->get_size();
+        });
+    if (has_error(size, ErrorKind::fatal)) return tl::unexpected(size.error());
+    if (size) sizes[first_height / heights_per_file_] = *size;
   }
+  file_sizes_ = std::move(sizes);
+  return {};
+}
+
+StorageResult<uint64_t> HeightLog::find_first_height_within(uint64_t max_bytes) {
+  const std::lock_guard write_lock(write_mutex_);
+  TUVALO_TRY(load_file_sizes());
+  uint64_t total_bytes = 0;
+  for (const auto& [file_number, size] : std::views::reverse(*file_sizes_)) {
+    total_bytes += size;
+    if (total_bytes > max_bytes) return (file_number + 1) * heights_per_file_;
+  }
+  return 0;
+}
+
+StorageResult<> HeightLog::prune(uint64_t first_kept_height) {
+  const uint64_t first_kept_number = first_kept_height / heights_per_file_;
+  if (first_kept_number == 0) return {};
+  std::unique_lock write_lock(write_mutex_);
+  TUVALO_TRY(load_file_sizes());
+  dirty_files_.erase(dirty_files_.begin(), dirty_files_.lower_bound(first_kept_number));
+  forget_heights(0, first_kept_number * heights_per_file_ - 1);
+  close_readable_files();
+  const auto first_kept = file_sizes_->lower_bound(first_kept_number);
+  const std::map<uint64_t, uint64_t> removed(file_sizes_->begin(), first_kept);
+  file_sizes_->erase(file_sizes_->begin(), first_kept);
+  write_lock.unlock();
+  for (const auto& [file_number, size] : removed)
+    TUVALO_TRY(file_system_.remove_file(get_path(file_number * heights_per_file_)));
   return {};
 }
 

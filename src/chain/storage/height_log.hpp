@@ -42,9 +42,9 @@ class HeightLog {
   // After damage, every height of the same file that cannot be located is forgotten too.
   [[nodiscard]] StorageResult<Extent> find_extent(uint64_t height);
 
-  // Looks up the first and last record of the next few files, so that a missing or truncated one is noticed long before
-  // all records have been read. It fails only with ErrorKind::fatal. At most one call may be in progress.
-  [[nodiscard]] StorageResult<> probe_files();
+  // Checks the whole index of the next 16 files, in a ring, and forgets the heights that each has lost. Returns the
+  // lowest height that each held. It fails only with ErrorKind::fatal. At most one call may be in progress.
+  [[nodiscard]] StorageResult<std::vector<uint64_t>> probe_files();
 
   RangeSet get_heights() const;
   void forget_heights(uint64_t first, uint64_t last);
@@ -57,6 +57,9 @@ class HeightLog {
 
   // Returns the heights that are now durable. At most one call may be in progress.
   [[nodiscard]] StorageResult<RangeSet> sync();
+  // The lowest first height of a file such that the files from there on take at most `max_bytes`.
+  [[nodiscard]] StorageResult<uint64_t> find_first_height_within(uint64_t max_bytes);
+  // Removes the files that hold only heights below `first_kept_height`.
   [[nodiscard]] StorageResult<> prune(uint64_t first_kept_height);
 
   Path get_path(uint64_t height) const;
@@ -68,6 +71,9 @@ class HeightLog {
     uint64_t record_checksum = 0;
     TUVALO_FIELDS(offset, size, record_checksum)
     bool operator==(const IndexEntry&) const = default;
+
+    // An empty record does not extend the file to its offset.
+    bool is_within(uint64_t file_size) const { return size == 0 || (size <= file_size && offset <= file_size - size); }
   };
   struct WritableFile {
     FilePtr file;
@@ -80,7 +86,12 @@ class HeightLog {
   StorageResult<WritableFile*> open_writable(uint64_t height);
   StorageResult<> write_entry(File& file, uint64_t height, const IndexEntry& entry) const;
   StorageResult<IndexEntry> read_entry(File& file, uint64_t height) const;
+  StorageResult<IndexEntry> decode_entry(ByteView bytes, uint64_t height) const;
   StorageResult<Extent> read_extent(uint64_t height);
+  // These three require write_mutex_, or a repair between a check and its outcome would be forgotten.
+  StorageResult<std::vector<uint64_t>> find_lost_heights(uint64_t file_number) const;
+  StorageResult<> check_file(uint64_t file_number);
+  StorageResult<> load_file_sizes();
   StorageResult<> apply_replacements(const std::map<uint64_t, IndexEntry>& replacements);
 
   FileSystem& file_system_;
@@ -91,6 +102,7 @@ class HeightLog {
   std::mutex write_mutex_;
   std::map<uint64_t, WritableFile> dirty_files_;  // by file number
   bool is_directory_dirty_ = true;
+  std::optional<std::map<uint64_t, uint64_t>> file_sizes_;  // by file number; only a log that is pruned loads them
 
   std::mutex cache_mutex_;
   std::array<std::pair<uint64_t, FilePtr>, 256> readable_files_;  // file number and file, at that number's remainder

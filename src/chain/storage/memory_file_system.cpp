@@ -160,6 +160,13 @@ class MemoryFile final : public File {
     return inode_->contents.size();
   }
 
+  bool is_at_path() override {
+    const std::lock_guard lock(disk_->mutex);
+    const Entries& entries = disk_->find_directory(path_.parent_path()).value()->entries;
+    const auto found = entries.find(path_.filename());
+    return found != entries.end() && found->second == inode_;
+  }
+
  private:
   StorageResult<> check_usable() const {
     if (boot_count_ == disk_->boot_count) return {};

@@ -77,6 +77,13 @@ class PosixFile final : public File, public DirectoryLock {
     return status.st_size;
   }
 
+  bool is_at_path() override {
+    struct stat opened{};
+    struct stat named{};
+    return ::fstat(descriptor_, &opened) == 0 && ::stat(path_.c_str(), &named) == 0 && opened.st_dev == named.st_dev &&
+           opened.st_ino == named.st_ino;
+  }
+
  private:
   int descriptor_;
   Path path_;

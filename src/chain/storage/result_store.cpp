@@ -1,5 +1,11 @@
 #include "storage/result_store.hpp"
 
+#include <spdlog/spdlog.h>
+
+#include <atomic>
+
+#include "protocol/note.hpp"
+#include "protocol/public_result.hpp"
 #include "storage/format.hpp"
 #include "storage/height_log.hpp"
 #include "storage/output_paths.hpp"
@@ -57,6 +63,11 @@ void StoredBlock::decode_from(Decoder& decoder) {
   if (!decoder.get_remaining().empty()) decoder.read(witness_locations);
 }
 
+bool StoredOutputs::matches_header(const protocol::ResultHeader& header) const {
+  return crypto::compute_tagged_hash(protocol::PublicResult::tag, public_result) == header.public_hash &&
+         protocol::compute_output_root(outputs) == header.output_root;
+}
+
 StorageResult<StoredBlock> log_batches(BatchLog& log, const protocol::BlockPtr& block,
                                        std::span<const protocol::VerifiedBatch> batches) {
   StoredBlock stored{block};
@@ -104,10 +115,12 @@ struct ResultStore::State {
   FileSystem& file_system;
   const ResultStoreOptions options;
   Manifest manifest;
+  const uint32_t heights_per_file = manifest.heights_per_file;
   std::mutex sync_mutex;
   StorageResult<> sync_result;
   std::vector<std::unique_ptr<HeightLog>> logs;
   UpdateIndexCache update_indexes;
+  std::atomic<uint64_t> first_update_height = 1;
 
   HeightLog& get_log(ResultPart part) { return *logs[static_cast<size_t>(part)]; }
 
@@ -122,6 +135,28 @@ struct ResultStore::State {
     const Bytes record = TUVALO_TRY(log.get_record(height));
     if (Result<T> value = decode<T>(record)) return std::move(*value);
     return log.forget_if_damaged(height, decode_stored<T>(record, log.get_path(height)));
+  }
+
+  Path get_first_update_path() const { return options.directory / "first-update-height"; }
+
+  StorageResult<> save_first_update_height(uint64_t height) {
+    TUVALO_TRY(
+        file_system.replace_file(get_first_update_path(), make_frame(FrameType::first_update_height, encode(height))));
+    first_update_height = height;
+    return {};
+  }
+
+  StorageResult<> load_first_update_height() {
+    const StorageResult<Bytes> payload =
+        read_framed_file(file_system, FrameType::first_update_height, get_first_update_path());
+    if (has_error(payload, ErrorKind::fatal)) return tl::unexpected(payload.error());
+    if (const Result<uint64_t> height = decode<uint64_t>(payload.value_or(Bytes()))) {
+      first_update_height = *height;
+      return {};
+    }
+    // Pruning removes whole files, and a backfill rarely stops at the start of one.
+    const uint64_t first_height = get_log(ResultPart::updates).get_heights().get_first().value_or(1);
+    return save_first_update_height(first_height % heights_per_file == 0 ? first_height : 1);
   }
 
   StorageResult<> sync() {
@@ -149,10 +184,11 @@ StorageResult<std::unique_ptr<ResultStore>> ResultStore::open(FileSystem& file_s
   for (size_t part = 0; part < part_names.size(); ++part) {
     state->logs.push_back(std::make_unique<HeightLog>(file_system, options.directory / part_names[part],
                                                       state->manifest.heights_per_file, state->manifest.heights[part]));
-    // The next record would hide a truncation of the last file.
+    // A restart continues from the last height, so a truncation of the last file must be known first.
     HeightLog& log = *state->logs.back();
     if (const std::optional<uint64_t> height = log.get_heights().get_last()) std::ignore = log.find_extent(*height);
   }
+  if (options.key) TUVALO_TRY(state->load_first_update_height());
   return std::unique_ptr<ResultStore>(new ResultStore(std::move(state)));
 }
 
@@ -241,9 +277,17 @@ StorageResult<std::optional<StoredUpdateWithPath>> ResultStore::get_update(Heigh
                                state_->update_indexes.read_update(state_->get_key(), height, extent, account_id));
 }
 
-StorageResult<> ResultStore::prune_updates(Height first_kept_height) {
-  return state_->get_log(ResultPart::updates).prune(first_kept_height.value);
+StorageResult<> ResultStore::prune_updates(const UpdateRetention& retention) {
+  HeightLog& log = state_->get_log(ResultPart::updates);
+  const uint64_t budget_height = TUVALO_TRY(log.find_first_height_within(retention.max_bytes));
+  uint64_t height =
+      std::min(std::max(budget_height, retention.first_useful_height.value), retention.first_required_height.value);
+  height -= height % state_->heights_per_file;
+  if (height > state_->first_update_height) TUVALO_TRY(state_->save_first_update_height(height));
+  return log.prune(state_->first_update_height);
 }
+
+Height ResultStore::get_first_update_height() const { return Height(state_->first_update_height); }
 
 StorageResult<> ResultStore::put_epoch_proof(const protocol::EpochProof& proof) {
   return state_->get_log(ResultPart::epoch_proof).put_record(proof.info.epoch.value, encode(proof));
@@ -262,8 +306,45 @@ StorageResult<> ResultStore::verify_height(Height height) const {
   return {};
 }
 
-StorageResult<> ResultStore::probe_files() const {
-  for (const std::unique_ptr<HeightLog>& log : state_->logs) TUVALO_TRY(log->probe_files());
+StorageResult<bool> ResultStore::is_foreign(ResultPart part, uint64_t key, const CertificateCheck& is_authentic) const {
+  const Height height(key);
+  if (part == ResultPart::epoch_proof)
+    return !is_authentic(TUVALO_TRY(get_epoch_proof(protocol::Epoch(key))).certificate);
+  // Only this node's storage key opens them.
+  if (part == ResultPart::updates) return get_update(height, {}).map([](const auto& /*update*/) { return false; });
+  const protocol::ResultCertificate certificate = TUVALO_TRY(get_certificate(height));
+  const protocol::ResultHeader& header = certificate.header;
+  if (part == ResultPart::certificate) return !is_authentic(certificate);
+  bool matches = false;
+  if (part == ResultPart::block) {
+    matches = TUVALO_TRY(get_block(height)).block->hash == header.block_hash;
+  } else if (part == ResultPart::outputs) {
+    matches = TUVALO_TRY(get_outputs(height)).matches_header(header);
+  } else {
+    // A path that fails is the fault of the outputs if those do not match either.
+    matches =
+        header.output_count == 0 || get_output(header, 0) || !TUVALO_TRY(get_outputs(height)).matches_header(header);
+  }
+  return !matches && is_authentic(certificate);
+}
+
+StorageResult<> ResultStore::probe_files(const CertificateCheck& is_authentic) const {
+  for (size_t index = 0; index < part_names.size(); ++index) {
+    HeightLog& log = *state_->logs[index];
+    const auto try_forget = [&](uint64_t height) -> StorageResult<bool> {
+      const StorageResult<bool> must_forget = is_foreign(static_cast<ResultPart>(index), height, is_authentic);
+      if (has_error(must_forget, ErrorKind::fatal)) return must_forget;
+      if (must_forget.value_or(false)) log.forget_heights(height, height);
+      return must_forget.value_or(has_error(must_forget, ErrorKind::damaged));
+    };
+    const std::vector<uint64_t> first_heights = TUVALO_TRY(log.probe_files());
+    for (const uint64_t first_height : first_heights) {
+      if (!TUVALO_TRY(try_forget(first_height))) continue;
+      spdlog::warn("{} has a damaged record, or one of another chain", log.get_path(first_height).string());
+      for (uint64_t height = first_height + 1; height % state_->heights_per_file != 0; ++height)
+        TUVALO_TRY(try_forget(height));
+    }
+  }
   return {};
 }
 

@@ -5,6 +5,7 @@
 // damaged part also leaves get_heights(), so that whoever fills gaps repairs it. Every function is thread-safe.
 #pragma once
 
+#include <functional>
 #include <map>
 
 #include "crypto/merkle.hpp"
@@ -43,6 +44,8 @@ struct StoredOutputs {
   Bytes public_result;                         // encoded; its hash is the result header's public_hash
   std::vector<crypto::StealthOutput> outputs;  // sorted by tag
   TUVALO_FIELDS(public_result, outputs)
+
+  bool matches_header(const protocol::ResultHeader& header) const;
 };
 
 struct StoredUpdate {
@@ -73,8 +76,17 @@ struct ResultStoreOptions {
   uint32_t heights_per_file = 4096;
 };
 
+struct UpdateRetention {
+  uint64_t max_bytes = UINT64_MAX;
+  protocol::Height first_useful_height;                // lower heights are pruned even within `max_bytes`
+  protocol::Height first_required_height{UINT64_MAX};  // it and higher ones are kept even beyond `max_bytes`
+};
+
 class ResultStore {
  public:
+  // Returns false if the certificate is not of this chain.
+  using CertificateCheck = std::function<bool(const protocol::ResultCertificate&)>;
+
   [[nodiscard]] static StorageResult<std::unique_ptr<ResultStore>> open(FileSystem& file_system,
                                                                         const ResultStoreOptions& options);
   ~ResultStore();
@@ -106,8 +118,10 @@ class ResultStore {
   // Empty if the height is stored and did not touch the account. Decrypts only the directory and the account's chunks.
   [[nodiscard]] StorageResult<std::optional<StoredUpdateWithPath>> get_update(
       protocol::Height height, const crypto::AccountId& account_id) const;
-  // Removes the files that hold only updates below `first_kept_height`.
-  [[nodiscard]] StorageResult<> prune_updates(protocol::Height first_kept_height);
+  // Removes the oldest files of updates. One thread calls it.
+  [[nodiscard]] StorageResult<> prune_updates(const UpdateRetention& retention);
+  // Lower updates have been pruned. It never decreases, also across restarts.
+  protocol::Height get_first_update_height() const;
 
   [[nodiscard]] StorageResult<> put_epoch_proof(const protocol::EpochProof& proof);
   // The proof whose `info` describes `epoch`.
@@ -115,8 +129,9 @@ class ResultStore {
 
   // Checks the checksums of the height's permanent parts, so that damaged ones leave get_heights().
   [[nodiscard]] StorageResult<> verify_height(protocol::Height height) const;
-  // Checks that the next few files of each part exist and are not truncated. One thread calls it.
-  [[nodiscard]] StorageResult<> probe_files() const;
+  // Checks the next 16 files of each part: every stored height must be in its file, and the first record must belong
+  // to this chain. What fails leaves get_heights(). One thread calls it.
+  [[nodiscard]] StorageResult<> probe_files(const CertificateCheck& is_authentic) const;
 
   // The heights at which `part` is stored; for ResultPart::epoch_proof, the epochs.
   RangeSet get_heights(ResultPart part) const;
@@ -127,6 +142,9 @@ class ResultStore {
  private:
   struct State;
   explicit ResultStore(std::unique_ptr<State> state);
+  // `key` is the height, or the epoch of an epoch proof.
+  StorageResult<bool> is_foreign(ResultPart part, uint64_t key, const CertificateCheck& is_authentic) const;
+
   std::unique_ptr<State> state_;
 };
 

@@ -1,4 +1,5 @@
 #include "storage/result_store.hpp"
+#include "storage/damage_testing.hpp"
 
 #include <gmock/gmock.h>
 
@@ -133,7 +134,9 @@ TEST(ResultStore, DamageBecomesAGapThatAPutRepairs) {
     disk->flip_random_bit(seed);
     const auto store = open_store(*disk, 64);
     for (uint64_t height = 0; height < 20; ++height) {
-      if (has_error(store->get_outputs(Height(height)), ErrorKind::damaged)) {
+      // Opening the store checks the index entry of the last height.
+      const bool is_found_at_open = height == 19 && !store->get_heights(ResultPart::outputs).contains(height);
+      if (is_found_at_open || has_error(store->get_outputs(Height(height)), ErrorKind::damaged)) {
         ++damaged_count;
         ASSERT_EQ(store->get_heights(ResultPart::outputs).find_next_absent(0), height);
         put_version(*store, height, height);
@@ -233,12 +236,86 @@ TEST(ResultStore, PrunesUpdatesByWholeFiles) {
   MemoryFileSystem disk;
   const auto store = open_store(disk);
   for (uint64_t height = 1; height < 40; ++height) require_value(store->put_updates(Height(height), {}));
-  require_value(store->prune_updates(Height(20)));
+  require_value(store->prune_updates({.first_useful_height = Height(20)}));
   require_value(store->sync());
   EXPECT_EQ(open_store(disk)->get_heights(ResultPart::updates).get_first(), 16);
   EXPECT_TRUE(has_error(store->get_updates(Height(15)), ErrorKind::missing));
   EXPECT_EQ(require_value(disk.list_directory("/results/updates")).size(), 3);
 }
+
+TEST(ResultStore, KeepsTheNewestUpdatesThatFitTheBudget) {
+  MemoryFileSystem disk;
+  auto store = open_store(disk);
+  for (uint64_t height = 1; height < 80; ++height)
+    require_value(store->put_updates(Height(height), make_test_updates(1, 2, 50)));
+  require_value(store->sync());
+  const uint64_t file_bytes = require_value(disk.read_file("/results/updates/000000000008.heights")).size();
+  require_value(store->prune_updates({.max_bytes = 10 * file_bytes}));
+  EXPECT_EQ(store->get_first_update_height(), Height(1));
+  require_value(store->prune_updates({.max_bytes = 5 * file_bytes - 1}));
+  EXPECT_EQ(store->get_heights(ResultPart::updates).get_first(), 48);
+  require_value(store->prune_updates({.max_bytes = 0, .first_required_height = Height(70)}));
+  EXPECT_EQ(require_value(disk.list_directory("/results/updates")).size(), 2);
+  require_value(store->sync());
+  EXPECT_EQ(open_store(disk)->get_first_update_height(), Height(64));
+  // Release 0.5.0 did not write this file.
+  require_value(disk.remove_file("/results/first-update-height"));
+  EXPECT_EQ(open_store(disk)->get_first_update_height(), Height(64));
+}
+
+bool accept_certificate(const protocol::ResultCertificate& /*certificate*/) { return true; }
+
+class LiveStoreTest : public testing::TestWithParam<Damage> {
+ protected:
+  void add_blocks(uint64_t count) {
+    for (; count > 0; --count) require_value(store->put_block({make_test_block(++last_height)}));
+  }
+
+  // The store must list exactly the heights that a new process can read.
+  void expect_true_heights() {
+    const RangeSet heights = store->get_heights(ResultPart::block);
+    EXPECT_LE(heights.find_next_absent(1), last_height);
+    require_value(store->sync());
+    const auto reopened = open_store(disk);
+    for (uint64_t height = 1; height <= last_height; ++height)
+      EXPECT_EQ(reopened->get_block(Height(height)).has_value(), heights.contains(height)) << height;
+  }
+
+  MemoryFileSystem disk;
+  std::unique_ptr<ResultStore> store = open_store(disk);
+  uint64_t last_height = 0;
+};
+
+TEST_P(LiveStoreTest, AnOldFileIsProbedAgainWhileBlocksArrive) {
+  const Path path = "/results/blocks/000000000008.heights";
+  add_blocks(12);
+  const Bytes older_contents = require_value(disk.read_file(path));
+  add_blocks(8 * 40);
+  const auto run_probes = [&](size_t count) {
+    for (; count > 0; --count) {
+      add_blocks(1);
+      require_value(store->sync());
+      require_value(store->probe_files(accept_certificate));
+    }
+  };
+  run_probes(5);
+  damage_file(disk, path, GetParam(), older_contents);
+  run_probes(3);
+  expect_true_heights();
+}
+
+TEST_P(LiveStoreTest, TheNextRecordsDoNotHideDamageToTheFileThatIsBeingWritten) {
+  const Path path = "/results/blocks/000000000000.heights";
+  add_blocks(1);
+  const Bytes older_contents = require_value(disk.read_file(path));
+  add_blocks(3);
+  damage_file(disk, path, GetParam(), older_contents);
+  add_blocks(3);
+  expect_true_heights();
+}
+
+INSTANTIATE_TEST_SUITE_P(ResultStore, LiveStoreTest,
+                         testing::Values(Damage::missing, Damage::truncated, Damage::outdated));
 
 TEST(ResultStore, OneProbeForgetsEveryHeightOfALostFile) {
   MemoryFileSystem disk;
@@ -246,7 +323,7 @@ TEST(ResultStore, OneProbeForgetsEveryHeightOfALostFile) {
   for (uint64_t height = 1; height < 48; ++height) require_value(store->put_block({make_test_block(height)}));
   require_value(store->sync());
   require_value(disk.remove_file("/results/blocks/000000000016.heights"));
-  require_value(store->probe_files());
+  require_value(store->probe_files(accept_certificate));
   EXPECT_EQ(store->get_heights(ResultPart::block).get_ranges(), (std::map<uint64_t, uint64_t>{{1, 15}, {32, 47}}));
 }
 

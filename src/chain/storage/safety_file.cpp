@@ -126,7 +126,7 @@ StorageResult<SafetyFile> SafetyFile::open(FileSystem& file_system, const Path& 
 StorageResult<> SafetyFile::write(ByteView record) {
   const uint64_t sequence = sequence_ + 1;
   const Bytes sectors = TUVALO_TRY(encode_sectors(sequence, record));
-  if (sectors.size() > slot_size_) {
+  if (sectors.size() > slot_size_ || !file_->is_intact(2 * slot_size_)) {
     *this = TUVALO_TRY(create(*file_system_, path_, record));
     return {};
   }

@@ -16,7 +16,8 @@ class SafetyFile {
   [[nodiscard]] static StorageResult<SafetyFile> open(FileSystem& file_system, const Path& path);
 
   const Bytes& get_record() const { return record_; }
-  // Returns once `record` is durable. Every error is fatal. A record that outgrows its slot replaces the whole file.
+  // Returns once `record` is durable. Every error is fatal. The whole file is created again if the record outgrows its
+  // slot, or if the file was removed, replaced or truncated.
   [[nodiscard]] StorageResult<> write(ByteView record);
 
  private:

@@ -4,7 +4,7 @@
 
 #include <random>
 
-#include "storage/storage_testing.hpp"
+#include "storage/damage_testing.hpp"
 
 namespace tuvalo::storage {
 namespace {
@@ -19,6 +19,18 @@ TEST(SafetyFile, SeparatesMissingFromDamaged) {
   for (const size_t size : {size_t{0}, disk.get_used_bytes()}) {
     require_value(disk.replace_file(path, Bytes(size)));
     EXPECT_TRUE(has_error(SafetyFile::open(disk, path), ErrorKind::damaged));
+  }
+}
+
+TEST(SafetyFile, TheNextWriteRestoresAFileThatWasLostWhileOpen) {
+  MemoryFileSystem disk;
+  SafetyFile file = require_value(SafetyFile::create(disk, path, {}));
+  const Bytes older_contents = require_value(disk.read_file(path));
+  for (const Damage damage : all_damage_kinds) {
+    damage_file(disk, path, damage, older_contents);
+    const Bytes record{static_cast<uint8_t>(damage)};
+    require_value(file.write(record));
+    EXPECT_EQ(require_value(SafetyFile::open(disk, path)).get_record(), record);
   }
 }
 

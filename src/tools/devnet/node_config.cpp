@@ -13,6 +13,7 @@ namespace {
 constexpr int http_port_offset = 3;
 constexpr int operator_port_offset = 4;
 constexpr uint64_t max_body_bytes = uint64_t{1} << 30;
+constexpr uint64_t max_update_bytes = uint64_t{4} << 30;
 
 std::string format_address(net::Address address, int port_offset) {
   address.port += port_offset;
@@ -34,7 +35,7 @@ std::string format_chain_keys(const Devnet& devnet) {
 
 std::string format_validator_config(const Devnet& devnet, const net::Address& listen_address) {
   const protocol::ValidatorAddresses addresses = launch::make_addresses(listen_address);
-  return format_chain_keys(devnet) +
+  return format_chain_keys(devnet) + fmt::format("max_update_bytes = {}\n", max_update_bytes) +
          fmt::format(R"(key_directory = "keys"
 
 [listen]

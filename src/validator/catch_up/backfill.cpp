@@ -32,6 +32,10 @@ bool Backfill::is_lost(const HistoryGap& gap) const {
   });
 }
 
+bool Backfill::has_unconfirmed_reply(const HistoryGap& gap) const {
+  return unconfirmed_gap_ && overlaps(*unconfirmed_gap_, gap);
+}
+
 void Backfill::request_missing(Instant now, Outbox& outbox) {
   if (is_idle() || is_checking_) return;
   give_up_at_ = std::min(give_up_at_, now + range_timeout);
@@ -83,9 +87,11 @@ std::optional<FetchedHistory> Backfill::on_reply(ValidatorIndex peer, const Hist
 
 void Backfill::on_history_checked(ValidatorIndex peer, HistoryCheck check, Instant now) {
   is_checking_ = false;
+  if (check.is_pruned) return advance(gaps_.back().last.value);
   if (check.stored_height_count > 0) return advance(check.stored_height_count);
   if (!check.is_unconfirmed) return scheduler_.penalize(peer, now);
   peers_without_range_[peer] = Height(0);
+  unconfirmed_gap_ = gaps_.back();
 }
 
 void Backfill::skip_gap() {

@@ -31,6 +31,7 @@ struct FetchedHistory {
 struct HistoryCheck {
   size_t stored_height_count = 0;  // zero for a bad or unconfirmed reply
   bool is_unconfirmed = false;     // it is not known to be wrong, but more stake must send the same
+  bool is_pruned = false;          // the owner no longer keeps these heights or lower ones
 };
 
 class Backfill {
@@ -45,6 +46,8 @@ class Backfill {
   void start_pass(std::vector<HistoryGap> gaps, std::vector<protocol::ValidatorIndex> members);
   // Whether every member and every other connected peer has denied all of the gap. A silent member may still hold it.
   bool is_lost(const HistoryGap& gap) const;
+  // Whether the last reply that lacked confirmation was for a height of the gap, so that a peer may hold it.
+  bool has_unconfirmed_reply(const HistoryGap& gap) const;
   const std::vector<HistoryGap>& get_lost_gaps() const { return lost_gaps_; }
 
   // Call it after each event and on each tick.
@@ -67,6 +70,7 @@ class Backfill {
   std::vector<HistoryGap> gaps_;
   std::vector<protocol::ValidatorIndex> members_;
   std::vector<HistoryGap> lost_gaps_;
+  std::optional<HistoryGap> unconfirmed_gap_;
   std::map<protocol::ValidatorIndex, Bytes> partial_replies_;
   // Both concern the current range.
   std::vector<protocol::ValidatorIndex> tried_peers_;

@@ -16,11 +16,13 @@ FullBlock assemble_block(const BlockHead& head, std::span<const BatchPtr> revers
 
 }  // namespace
 
-void BlockFetcher::request_blocks(std::vector<uint64_t> heights, Epoch min_epoch, Instant now, Outbox& outbox) {
+void BlockFetcher::request_blocks(std::vector<uint64_t> heights, Epoch min_epoch,
+                                  const std::function<bool(ValidatorIndex, Height)>& may_ask, Instant now,
+                                  Outbox& outbox) {
   needed_heights_ = std::move(heights);
   min_epoch_ = min_epoch;
   const auto has_block = [&](ValidatorIndex peer, uint64_t height) {
-    return peers_.find_status(peer)->stored_height.value >= height;
+    return peers_.find_status(peer)->stored_height.value >= height && may_ask(peer, Height(height));
   };
   for (const auto [peer, height] : scheduler_.schedule(needed_heights_, peers_.get_peers(), has_block, now)) {
     partial_blocks_[{peer, height}] = {};

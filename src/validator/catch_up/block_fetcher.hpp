@@ -22,7 +22,10 @@ class BlockFetcher {
 
   // `heights` are those still needed, ascending. Call it whenever they change, after each reply and on each tick.
   // A block of an epoch before `min_epoch` is refused, because that set's keys may no longer have stake behind them.
-  void request_blocks(std::vector<uint64_t> heights, protocol::Epoch min_epoch, Instant now, Outbox& outbox);
+  // A peer is asked for a height only if `may_ask` allows it.
+  void request_blocks(std::vector<uint64_t> heights, protocol::Epoch min_epoch,
+                      const std::function<bool(protocol::ValidatorIndex, protocol::Height)>& may_ask, Instant now,
+                      Outbox& outbox);
   std::optional<FetchedBlock> on_reply(protocol::ValidatorIndex peer, BlockReply reply, Instant now, Outbox& outbox);
   void penalize(protocol::ValidatorIndex peer, Instant now) { scheduler_.penalize(peer, now); }
 

@@ -43,6 +43,7 @@ struct RequirePayload {
 struct BlockFinalized {
   BlockPtr block;
   std::optional<FinalityProof> proof;  // absent if the block is final as an ancestor of the next one reported
+  bool is_recorded = true;             // false if no synced safety record holds it or a descendant
 };
 
 // Not emitted for the epoch that consensus is constructed in. Epochs ascend and may skip.

@@ -101,6 +101,11 @@ std::optional<Instant> Consensus::get_next_proposal_time() const {
 
 uint64_t Consensus::get_chain_time_ms(Instant now) const { return replica_->clock_.get_time_ms(now); }
 
+std::optional<Instant> Consensus::find_inherited_time(const Committee& committee,
+                                                      std::optional<Instant> saved_time) const {
+  return replica_->finality_time_bound_.find_inherited_time(committee, saved_time);
+}
+
 std::optional<Instant> Consensus::find_time_before_finality(const Committee& committee, Height height) const {
   return replica_->finality_time_bound_.find_time_before_finality(committee, height);
 }

@@ -94,6 +94,7 @@ class Consensus {
   uint64_t get_chain_time_ms(Instant now) const;
   // An instant at which the block of `committee` at `height` was certainly not yet final. See finality_time_bound.hpp.
   std::optional<Instant> find_time_before_finality(const Committee& committee, Height height) const;
+  std::optional<Instant> find_inherited_time(const Committee& committee, std::optional<Instant> saved_time) const;
   // This host's wall clock minus the median of the committee's.
   Duration get_host_clock_offset() const;
 

@@ -62,7 +62,9 @@ struct Probe {
   // The sender has seen no quorum certificate above this height. Absent while it may not sign, because it may have
   // forgotten one.
   std::optional<Height> max_certified_height;
-  TUVALO_FIELDS(round_trip, clock, max_certified_height)
+  // An upper bound on the age of the sender's newest block, if the sender has measured one.
+  std::optional<uint64_t> block_age_ms{};
+  TUVALO_FIELDS(round_trip, clock, max_certified_height, block_age_ms)
 };
 
 // Unsigned and non-binding: it affects timing, never safety.

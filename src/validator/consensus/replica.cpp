@@ -170,8 +170,10 @@ void Replica::advance_finality() {
   if (is_report_due && (!has_record() || revisions_.is_synced(epoch_->first_revision))) {
     std::vector<Command> reports;
     finalizer_.report(tree_, now_, executed_height_, peers_.get_certified_height(), reports);
-    for (Command& report : reports)
+    for (Command& report : reports) {
+      if (auto* finalized = std::get_if<BlockFinalized>(&report)) finalized->is_recorded = has_record();
       held_reports_.push_back({std::move(report), has_record() ? revisions_.mark_changed() : 0});
+    }
   }
   for (; !held_reports_.empty() && revisions_.is_synced(held_reports_.front().revision); held_reports_.pop_front())
     commands_.push_back(std::move(held_reports_.front().command));

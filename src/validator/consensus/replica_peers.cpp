@@ -48,6 +48,8 @@ Result<> Replica::handle(ValidatorIndex sender, const Heartbeat& heartbeat) {
     clock_.on_reading(now_, sender, heartbeat.probe->clock, *round_trip);
     if (const std::optional<Height> height = heartbeat.probe->max_certified_height)
       finality_time_bound_.on_report(sender, now_ - *round_trip, *height);
+    if (const std::optional<uint64_t> age_ms = heartbeat.probe->block_age_ms)
+      finality_time_bound_.on_peer_age(sender, now_ - *round_trip, *age_ms);
   }
   reputation_.on_heartbeat(sender, heartbeat);
   poller_.on_progress(now_, sender, heartbeat.progress, own);
@@ -222,8 +224,12 @@ void Replica::send_to_peers(Heartbeat heartbeat, HeartbeatPlan plan) {
     peers_.update_quorum_round_trip();
     const std::optional<Height> max_certified_height = find_max_certified_height();
     if (max_certified_height) finality_time_bound_.on_report(*epoch_->own_index, now_, *max_certified_height);
+    std::optional<uint64_t> block_age_ms;
+    if (const std::optional<Instant> bound = finality_time_bound_.get_last_bound())
+      block_age_ms = std::chrono::ceil<std::chrono::milliseconds>(now_ - *bound).count();
     for (const ValidatorIndex peer : peers_.list_peers()) {
-      heartbeat.probe = Probe{peers_.make_probe(now_, peer), clock_.make_reading(now_), max_certified_height};
+      heartbeat.probe =
+          Probe{peers_.make_probe(now_, peer), clock_.make_reading(now_), max_certified_height, block_age_ms};
       commands_.emplace_back(SendMessage{peer, heartbeat});
     }
   } else {

@@ -6,6 +6,8 @@ using namespace protocol;
 
 // A read is refused after waiting this long for its turn.
 constexpr Duration read_timeout = 1s;
+// A search answers with what it has found by then, because a client waits about twice as long for a reply.
+constexpr Duration search_timeout = 500ms;
 constexpr size_t max_waiting_read_count = 8192;
 
 void AccountReader::queue_read(const AccountId& account, Instant expires_at, std::function<void(UpdateFinder*)> run) {
@@ -19,14 +21,41 @@ void AccountReader::queue_read(const AccountId& account, Instant expires_at, std
   });
 }
 
-// A long search takes several turns. Only the first can expire, or a search longer than the timeout would never end.
-void AccountReader::queue_search(const PageSearch& search, Instant expires_at, const Ledger::UpdatesHandler& on_read) {
-  queue_read(search.account, expires_at, [this, search = search, on_read](UpdateFinder* finder) mutable {
-    auto updates = finder != nullptr ? finder->find_page(search) : std::nullopt;
-    if (!updates && finder != nullptr && finder->is_exhausted()) return queue_search(search, Instant::max(), on_read);
-    UpdatesPage page = tl::unexpected(finder != nullptr ? UpdatesFailure::not_stored : UpdatesFailure::busy);
-    if (updates) page = std::move(*updates);
+// A long search takes several turns, of which only the first can expire.
+void AccountReader::queue_search(PageSearch search, Instant started_at, Instant expires_at,
+                                 const Ledger::UpdatesHandler& on_read) {
+  const AccountId account = search.account;
+  queue_read(account, expires_at, [=, this, search = std::move(search)](UpdateFinder* finder) mutable {
+    const SearchState state = finder != nullptr ? continue_search(*finder, search) : SearchState::unfinished;
+    if (finder != nullptr && state == SearchState::unfinished) {
+      if (context_.clock.get_now() < started_at + search_timeout)
+        return queue_search(std::move(search), started_at, Instant::max(), on_read);
+      if (!std::exchange(search.links->has_background_search, true))
+        queue_background_search(account, search.links, search.after);
+    }
+    UpdatesPage page = std::move(search.page);
+    if (state == SearchState::not_stored) page = tl::unexpected(UpdatesFailure::not_stored);
+    if (state == SearchState::unfinished && page->empty()) page = tl::unexpected(UpdatesFailure::busy);
     context_.runners.core.post([on_read, page = std::move(page)]() mutable { on_read(std::move(page)); });
+  });
+}
+
+SearchState AccountReader::continue_search(UpdateFinder& finder, PageSearch& search) {
+  if (search.links == nullptr) search.links = link_cache_.find_links(search.account);
+  const SearchState state = finder.extend_page(search);
+  // The usual read of a few recent updates must not evict the links of a long gap.
+  if (state == SearchState::unfinished ||
+      (search.links != nullptr && search.links->heights.size() > 2 * search.max_count))
+    link_cache_.put_links(search.account, search.links);
+  return state;
+}
+
+// The client's next requests find the links in the cache, even if it asks other validators meanwhile.
+void AccountReader::queue_background_search(const AccountId& account, const UpdateLinksPtr& links, Height height) {
+  queue_read(account, Instant::max(), [=, this](UpdateFinder* finder) {
+    links->has_background_search = finder != nullptr && link_cache_.find_links(account) == links &&
+                                   finder->extend_links(account, *links, height) == SearchState::unfinished;
+    if (links->has_background_search) queue_background_search(account, links, height);
   });
 }
 
@@ -49,7 +78,8 @@ void AccountReader::read_updates(const AccountId& account, Height after, size_t 
                                  Ledger::UpdatesHandler on_read) {
   read_latest_heights({account}, Height(0), [=, this, on_read = std::move(on_read)](const LatestHeights& latest) {
     if (!latest) return context_.runners.core.post([on_read] { on_read(tl::unexpected(UpdatesFailure::busy)); });
-    queue_search({account, after, max_count, after, latest->front()}, context_.clock.get_now() + read_timeout, on_read);
+    const Instant now = context_.clock.get_now();
+    queue_search({account, after, max_count, latest->front()}, now, now + read_timeout, on_read);
   });
 }
 

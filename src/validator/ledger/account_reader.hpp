@@ -32,7 +32,10 @@ class AccountReader {
   };
 
   void queue_read(const protocol::AccountId& account, Instant expires_at, std::function<void(UpdateFinder*)> run);
-  void queue_search(const PageSearch& search, Instant expires_at, const Ledger::UpdatesHandler& on_read);
+  void queue_search(PageSearch search, Instant started_at, Instant expires_at, const Ledger::UpdatesHandler& on_read);
+  SearchState continue_search(UpdateFinder& finder, PageSearch& search);
+  void queue_background_search(const protocol::AccountId& account, const UpdateLinksPtr& links,
+                               protocol::Height height);
   void run_next_read();
   // Passes on the accounts' latest update heights on the replica runner, or nothing if there is no state at or above
   // `min_height`.
@@ -45,6 +48,7 @@ class AccountReader {
   ReadScheduler scheduler_{context_.runners.replica, context_.clock};
   // These belong to the archive runner.
   RecentResults recent_results_;
+  UpdateLinkCache link_cache_;
   std::map<protocol::AccountId, std::deque<QueuedRead>> queued_reads_;
   std::deque<protocol::AccountId> reading_accounts_;  // the keys of `queued_reads_`, in the order of their turns
   size_t queued_read_count_ = 0;

@@ -102,7 +102,11 @@ StorageResult<> Archive::sync_and_prune(const BlockPtr& stored_block, Height sna
   TUVALO_TRY(context_.leaves->prune(first_leaf_height_));
   if (stored_block != nullptr) {
     context_.log->release(*stored_block);
-    TUVALO_TRY(context_.results->prune_updates(context_.get_first_update_height(stored_block->height)));
+    const Height height = stored_block->height;
+    TUVALO_TRY(context_.results->prune_updates(
+        {.max_bytes = context_.options.max_update_bytes,
+         .first_useful_height = context_.get_first_useful_update_height(height),
+         .first_required_height = height - std::min(height.value, min_update_retention_blocks) + 1}));
   }
   return context_.log->prune(snapshot_height);
 }

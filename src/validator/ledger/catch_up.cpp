@@ -127,7 +127,8 @@ void LedgerService::acquire_blocks() {
     const bool may_fetch = height + max_collection_lag_blocks > trusted_height_ || wait_duration >= snapshot_delay;
     if (is_known) {
       if (auto full_block = context_.host.collect_block(parent->payload.lane_tips, block, may_fetch)) {
-        add_ready_block({std::move(*full_block)});
+        ReadyBlock ready{std::move(*full_block)};
+        height <= unrecorded_height_ ? fetch_record_.add_block(std::move(ready)) : add_ready_block(std::move(ready));
         continue;
       }
     }
@@ -141,14 +142,33 @@ void LedgerService::acquire_blocks() {
     }
   }
   Outbox outbox;
-  block_fetcher_.request_blocks(std::move(fetched_heights), queue_.get_next_epoch(), now, outbox);
+  block_fetcher_.request_blocks(std::move(fetched_heights), queue_.get_next_epoch(),
+                                std::bind_front(&ForkDetector::try_confirm_branch, &fork_detector_), now, outbox);
   context_.send_messages(std::move(outbox));
 
   // After a power loss on many validators, a block can be final and yet certified nowhere.
-  const std::optional<AncestorRequest> ancestor = queue_.find_missing_ancestor();
-  if (ancestor && wait_duration >= 2 * fetch_delay && now - ancestor_requested_at_ >= 2 * fetch_delay) {
+  if (wait_duration < 2 * fetch_delay || now - ancestor_requested_at_ < 2 * fetch_delay) return;
+  for (const AncestorRequest& request : find_missing_ancestors()) {
     ancestor_requested_at_ = now;
-    context_.host.broadcast_message(*ancestor);
+    context_.host.broadcast_message(request);
+  }
+}
+
+std::vector<AncestorRequest> LedgerService::find_missing_ancestors() const {
+  std::vector<AncestorRequest> requests;
+  for (const auto& request :
+       {queue_.find_missing_ancestor(), fork_detector_.find_missing_ancestor(queue_.get_tip()->height)}) {
+    if (request && (requests.empty() || requests.front().height != request->height)) requests.push_back(*request);
+  }
+  return requests;
+}
+
+void LedgerService::link_held_ancestors() {
+  while (const std::optional<AncestorRequest> missing =
+             fork_detector_.find_missing_ancestor(queue_.get_tip()->height)) {
+    const BlockPtr block = queue_.find_block(missing->height, missing->block_hash);
+    if (block == nullptr || !fork_detector_.add_block(*block)) return;
+    queue_.add_finalized(block);
   }
 }
 

@@ -23,8 +23,8 @@ TestValidator::TestValidator(TestCluster& cluster, ValidatorIndex index)
       index_(index) {}
 
 void TestValidator::start() {
-  if (disk->get_used_bytes() == 0) finalized_block_ = nullptr;
-  const LedgerEnvironment environment{{*this, execution_runner, *this, *this, *this, log_runner, *this, *this},
+  if (disk->get_used_bytes() == 0) finalized_block = nullptr;
+  const LedgerEnvironment environment{{*this, execution_runner, *this, *this, *this, log_runner, archive_runner, *this},
                                       cluster_,
                                       *disk,
                                       storage::make_test_key(),
@@ -36,7 +36,7 @@ void TestValidator::start() {
   quorum_height = {};
   sent_vote_count = 0;
   fatal_error.reset();
-  if (finalized_block_ != nullptr) ledger->on_block_finalized(finalized_block_);
+  if (finalized_block != nullptr) ledger->on_block_finalized(finalized_block);
   publish_keys();
   post([this] { tick(); });
 }
@@ -59,7 +59,7 @@ void TestValidator::receive_block(const FullBlock& block) {
   std::vector<BatchPtr> batches;
   std::ranges::transform(proposal.batches, std::back_inserter(batches), &VerifiedBatch::batch);
   ledger->on_block_proposed(proposal.block, batches);
-  ledger->sync_log([this, header = block.block] { ledger->on_block_finalized(finalized_block_ = header); });
+  ledger->sync_log([this, header = block.block] { ledger->on_block_finalized(finalized_block = header); });
   publish_keys();
 }
 

@@ -52,9 +52,11 @@ class TestValidator final : Host, TaskRunner, WorkerPool {
   LedgerOptions options;
   std::unique_ptr<storage::MemoryFileSystem> disk = std::make_unique<storage::MemoryFileSystem>();
   std::unique_ptr<Ledger> ledger;
+  protocol::BlockPtr finalized_block;  // as in the safety record, it survives a restart
   protocol::Epoch first_key_epoch;
   std::optional<protocol::Height> wrong_verdict_height;
   DelayedRunner execution_runner{*this};
+  DelayedRunner archive_runner{*this};
   DelayedRunner log_runner{*this};  // a block becomes final after its sync
   // From a block's proposal until speculation can see its verdicts. By default it never can.
   Duration verdict_delay = 1h;
@@ -99,7 +101,6 @@ class TestValidator final : Host, TaskRunner, WorkerPool {
   protocol::SignatureChecker checker_;
   Instant proposed_at_{};
   uint64_t start_count_ = 0;
-  protocol::BlockPtr finalized_block_;  // as in the safety record, it survives a restart
   std::set<protocol::Hash> held_batches_;
   std::optional<protocol::Height> executed_height_;
   std::map<protocol::Height, protocol::Hash> signed_roots_;

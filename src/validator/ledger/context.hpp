@@ -63,8 +63,8 @@ struct Context : LedgerEnvironment {
   void send_messages(catch_up::Outbox outbox);
 
   std::optional<Member> find_member(const protocol::Committee& committee) const;
-  // The first height of the retention period of account updates that ends at `height`. Thread-safe.
-  protocol::Height get_first_update_height(protocol::Height height) const {
+  // The first of the `update_retention_blocks` heights that end at `height`. Thread-safe.
+  protocol::Height get_first_useful_update_height(protocol::Height height) const {
     return height - std::min(height.value, options.update_retention_blocks) + 1;
   }
 };

@@ -1,5 +1,5 @@
-// Remembers the hashes of fetched blocks. Their results are synced up to a second after they are shown, so a power loss
-// would otherwise leave nothing to compare with a fork.
+// Remembers the hashes of blocks that no safety record covers, such as fetched ones. Their results are synced up to a
+// second after they are shown, so a power loss would otherwise leave nothing to compare with a fork.
 #pragma once
 
 #include "ledger/block_queue.hpp"

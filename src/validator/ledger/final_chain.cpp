@@ -61,6 +61,25 @@ std::vector<Height> FinalChain::get_check_heights(Height last_height) const {
   return heights;
 }
 
+std::optional<Height> FinalChain::find_next_known_height(Height height) const {
+  const auto next = entries_.lower_bound(height);
+  if (next == entries_.end()) return std::nullopt;
+  return next->first > height && next->second.parent_hash ? next->first - 1 : next->first;
+}
+
+std::optional<catch_up::AncestorRequest> FinalChain::find_missing_ancestor(Height first_height,
+                                                                           Height last_height) const {
+  const auto end = std::make_reverse_iterator(entries_.upper_bound(first_height + 1));
+  if (last_height <= first_height + 1) return std::nullopt;
+  for (auto entry = std::make_reverse_iterator(entries_.upper_bound(last_height)); entry != end; ++entry) {
+    const auto& [height, block] = *entry;
+    if (const auto lower = std::next(entry); lower != entries_.rend() && lower->first + 1 == height) continue;
+    return block.parent_hash ? catch_up::AncestorRequest{height - 1, *block.parent_hash}
+                             : catch_up::AncestorRequest{height, block.block_hash};
+  }
+  return std::nullopt;
+}
+
 std::optional<Conflict> FinalChain::find_block_conflict(Height height, const Hash& block_hash) const {
   const auto found = entries_.find(height);
   const Hash* own_hash = found != entries_.end() ? &found->second.block_hash : find_hash_in_child(height);

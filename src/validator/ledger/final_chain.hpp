@@ -4,7 +4,7 @@
 
 #include <map>
 
-#include "protocol/block.hpp"
+#include "catch_up/messages.hpp"
 
 namespace tuvalo::ledger {
 
@@ -41,6 +41,12 @@ class FinalChain {
   // A chain that agrees with this one at these heights agrees at all heights up to `last_height`. They are the
   // certified height and the end of each run of consecutive blocks above it.
   std::vector<protocol::Height> get_check_heights(protocol::Height last_height) const;
+  // The lowest height at or above `height` whose block hash is known.
+  std::optional<protocol::Height> find_next_known_height(protocol::Height height) const;
+  // The block at the top of the highest gap between `first_height` and `last_height`. If its hash is unknown, the block
+  // above it, which names it.
+  std::optional<catch_up::AncestorRequest> find_missing_ancestor(protocol::Height first_height,
+                                                                 protocol::Height last_height) const;
 
  private:
   struct Entry {

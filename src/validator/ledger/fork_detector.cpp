@@ -54,7 +54,7 @@ void ForkDetector::query_new_peers(Instant now) {
                                    known_heights.empty() ? Height(0) : known_heights.back());
     if (height > Height(0)) {
       send_query(peer, height);
-    } else {
+    } else if (!has_gap_above(height)) {
       contact.answer = Answer::not_stored;
     }
   }
@@ -64,6 +64,11 @@ bool ForkDetector::add_block(const Hashed<Block>& block) {
   const std::optional<Conflict> conflict = chain_.add_block(make_block_link(block));
   if (conflict) context_.stop_at_fork({*conflict, "final block", encode(block)});
   return !conflict;
+}
+
+bool ForkDetector::add_recovered_block(const Hashed<Block>& block) {
+  initial_height_ = std::max(initial_height_, block.height);
+  return add_block(block);
 }
 
 bool ForkDetector::add_certified_result(const ResultStatement& result) {
@@ -106,12 +111,31 @@ bool ForkDetector::try_confirm_snapshot(const SnapshotOffer& offer) {
       if (!try_confirm_height(peer, height) && ++pending_count == max_pending_query_count) break;
     }
     if (!context_.peers.has_snapshot(peer, offer)) continue;
+    if (!try_confirm_branch(peer, offer.height)) ++pending_count;
     offered_stake += committee.get_stake(peer);
     if (pending_count == 0) confirmed_stake += committee.get_stake(peer);
   }
   if (context_.peers.is_certified_snapshot(offer) && offered_stake > Stake() && confirmed_stake == offered_stake)
     return true;
   return committee.is_reached(Threshold::one_honest, confirmed_stake);
+}
+
+bool ForkDetector::try_confirm_branch(ValidatorIndex peer, Height height) {
+  const Height known_height = chain_.find_next_known_height(height).value_or(height);
+  // The store has the certificates up to `certified_height_`, and compares each height that is written again.
+  if (known_height == height || height <= certified_height_) return true;
+  if (context_.peers.find_status(peer)->stored_height >= known_height) return try_confirm_height(peer, known_height);
+  // An earlier answer came from a disk that the peer no longer has.
+  queries_.erase({peer, known_height});
+  return false;
+}
+
+std::optional<AncestorRequest> ForkDetector::find_missing_ancestor(Height height) const {
+  return chain_.find_missing_ancestor(std::max(height, certified_height_), Height(UINT64_MAX));
+}
+
+bool ForkDetector::has_gap_above(Height height) const {
+  return chain_.find_missing_ancestor(std::max(height, certified_height_), initial_height_).has_value();
 }
 
 bool ForkDetector::try_confirm_height(ValidatorIndex peer, Height height) {
@@ -163,7 +187,9 @@ void ForkDetector::on_reply(ValidatorIndex peer, const ForkCheckReply& reply) {
 void ForkDetector::set_answer(ValidatorIndex peer, Height height, Answer answer) {
   Query& query = queries_[{peer, height}];
   query.answer = answer;
-  if (const auto contact = contacts_.find(peer); contact != contacts_.end()) contact->second.answer = answer;
+  const auto contact = contacts_.find(peer);
+  if (contact != contacts_.end() && (answer == Answer::different || !has_gap_above(height)))
+    contact->second.answer = answer;
   if (!query.first_answered_at) query.first_answered_at = context_.clock.get_now();
 }
 

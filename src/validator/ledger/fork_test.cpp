@@ -1,6 +1,5 @@
 // Validator 3 finalizes one branch and its peers another. On every path it must stop, and keep its branch on its disk.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "ledger/cluster_testing.hpp"
@@ -256,16 +255,80 @@ TEST_P(PowerLossForkTest, APeerWhoseHeightIsBetweenFetchedBlocksIsComparedAtTheL
 
 INSTANTIATE_TEST_SUITE_P(ForkTest, PowerLossForkTest, testing::Range(0, 4));
 
-TEST_F(ForkTest, KnownIssueD32AFinalBlockWithoutAncestorsIsComparedWithAShorterBranch) {
-  cluster.run_to_height(fork_height.value + 1);
-  cluster.is_halted = true;
-  ASSERT_LT(cluster.chain.get_height() + 1, branch_height);
-  validator.chain = &cluster.chain;
+// The validator knows that `branch_height` is final, and nothing between its tip and that block.
+class ShorterBranchTest : public ForkTest {
+ protected:
+  ShorterBranchTest() {
+    cluster.run_to_height(fork_height.value + 1);
+    cluster.is_halted = true;
+    validator.chain = &cluster.chain;
+  }
+
+  void expect_no_join_and_then_evidence() {
+    reconnect_without<>();
+    cluster.run_for(5s);
+    EXPECT_LT(validator.ledger->get_status().executed_height, fork_height);
+    cluster.is_halted = false;
+    ASSERT_TRUE(cluster.run_until([&] { return validator.fatal_error.has_value(); }, 5s));
+    EXPECT_THAT(validator.fatal_error->message, HasSubstr("FORK at height"));
+    EXPECT_LT(validator.ledger->get_status().executed_height, fork_height);
+  }
+};
+
+TEST_F(ShorterBranchTest, IsNotJoinedBelowAFinalBlockWithoutAncestors) {
   validator.receive_block(branch.get_block(branch_height));
+  expect_no_join_and_then_evidence();
+}
+
+TEST_F(ShorterBranchTest, IsNotJoinedOrClearedBelowTheBlockOfTheSafetyRecord) {
+  cluster.run_for(2s);
+  validator.kill();
+  validator.start();
+  validator.ledger->remember_final_block(*branch.get_block(branch_height).block);
   reconnect_without<>();
-  const bool has_stopped = cluster.run_until([&] { return validator.fatal_error.has_value(); }, 5s);
-  const bool has_joined = !has_stopped && validator.ledger->get_status().executed_height >= fork_height;
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_joined) << "D32: the validator executed the other branch", "D32: ");
+  EXPECT_FALSE(cluster.run_until([&] { return validator.ledger->is_peer_cleared(0); }, 5s));
+  expect_no_join_and_then_evidence();
+}
+
+TEST_F(ShorterBranchTest, ItsSnapshotIsNotDownloaded) {
+  while (branch.get_height() < Height(95)) branch.add_block();
+  cluster.is_halted = false;
+  cluster.run_to_height(80);
+  cluster.is_halted = true;
+  validator.receive_block(branch.get_block(branch.get_height()));
+  expect_no_join_and_then_evidence();
+  EXPECT_EQ(validator.get_counters().downloaded_snapshot_count, 0);
+}
+
+// As after a power loss on every validator.
+TEST_F(ShorterBranchTest, IsJoinedOnceAncestorsLinkItToTheFinalBlock) {
+  while (cluster.chain.get_height() < branch_height) cluster.chain.add_block();
+  for (Height height = fork_height + 2; height < branch_height; ++height)
+    cluster.validators[0].ledger->append_block(cluster.chain.get_block(height).block);
+  validator.kill();
+  validator.start();
+  validator.ledger->remember_final_block(*cluster.chain.get_block(branch_height).block);
+  reconnect_without<>();
+  EXPECT_TRUE(cluster.run_until([&] {
+    return validator.ledger->is_peer_cleared(0) && validator.ledger->get_status().executed_height == fork_height + 1;
+  }));
+}
+
+TEST_P(PowerLossForkTest, ABlockThatNoSafetyRecordHoldsIsComparedAfterTheRestart) {
+  cluster.is_halted = true;
+  cluster.run_for(2s);
+  validator.ledger->require_record(fork_height);
+  validator.receive_block(branch.get_block(fork_height));
+  ASSERT_TRUE(cluster.run_until([&] { return validator.ledger->get_status().executed_height == fork_height; }));
+  validator.kill();
+  validator.disk->lose_power(GetParam());
+  validator.finalized_block = nullptr;
+  cluster.add_block();
+  validator.chain = &cluster.chain;
+  validator.start();
+  reconnect_without<>();
+  ASSERT_TRUE(cluster.run_until([&] { return validator.fatal_error.has_value(); }, 3s));
+  EXPECT_THAT(validator.fatal_error->message, HasSubstr("FORK at height 20"));
 }
 
 TEST(ForkCheck, APeerIsClearedOnlyByItsAnswer) {

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "ledger/stored_updates.hpp"
-#include "protocol/note.hpp"
 
 namespace tuvalo::ledger {
 
@@ -124,6 +123,7 @@ HistoryCheck store_fetched_results(Context& context, const FetchedHistory& fetch
 HistoryCheck store_fetched_updates(Context& context, const FetchedHistory& fetched, const Committee& committee,
                                    const execution::KeyRing& keys, HistoryVotes& votes) {
   const Height last_height = fetched.request.last_height;
+  if (last_height < context.results->get_first_update_height()) return {.is_pruned = true};
   const auto parts = decode_parts<std::vector<StoredUpdate>>(fetched);
   std::vector<Hash> unproven_digests(parts.size());  // zero for a height that is proven
   const size_t valid_count = count_valid_heights(context, last_height, parts.size(), [&](size_t index) -> Result<> {
@@ -223,12 +223,8 @@ Result<> check_history(const HeightHistory& history, const TrustedRoot& expected
   const Hashed<ResultHeader>& header = history.certificate.header;
   if (header.hash != expected.root || header.height != expected.height) return make_error("the result root is wrong");
   if (history.block->hash != header.block_hash) return make_error("the block does not match block_hash");
-  if (crypto::compute_tagged_hash(PublicResult::tag, history.outputs.public_result) != header.public_hash) {
-    return make_error("the public result does not match public_hash");
-  }
-  if (compute_output_root(history.outputs.outputs) != header.output_root) {
-    return make_error("the outputs do not match output_root");
-  }
+  if (!history.outputs.matches_header(header))
+    return make_error("the public result and outputs do not match public_hash and output_root");
   return {};
 }
 
@@ -240,8 +236,11 @@ HistoryCheck store_fetched_history(Context& context, const FetchedHistory& fetch
   return store_fetched_results(context, fetched, newest, committees, votes);
 }
 
-void scrub_history(Context& context, HeightRange heights) {
-  context.check_write(context.results->probe_files());
+void scrub_history(Context& context, HeightRange heights, const CommitteeChain& committees) {
+  SignatureChecker checker;
+  context.check_write(context.results->probe_files([&](const ResultCertificate& certificate) {
+    return committees.check_certificate(certificate, checker).has_value();
+  }));
   for (Height height = heights.first; height <= heights.last; ++height) read_height(context, height);
 }
 

@@ -42,8 +42,8 @@ catch_up::HistoryCheck store_fetched_history(Context& context, const catch_up::F
                                              const TrustedRoot& newest, const catch_up::CommitteeChain& committees,
                                              const execution::KeyRing& keys, HistoryVotes& votes);
 
-// Reads the permanent parts of `heights`, so that the store notices damage and reports it as a gap.
-void scrub_history(Context& context, catch_up::HeightRange heights);
+// Probes the next files and reads the permanent parts of `heights`, so that the store reports damage as a gap.
+void scrub_history(Context& context, catch_up::HeightRange heights, const catch_up::CommitteeChain& committees);
 
 // Reads the stored proofs of a few epochs from `first_index` on, and writes every absent or damaged one again.
 // proofs[i] describes epoch i + 1. Returns the next index.

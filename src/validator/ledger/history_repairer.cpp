@@ -66,29 +66,36 @@ void HistoryRepairer::scan_store(const TrustedRoot& newest) {
   // On the archive runner, so that every block up to `newest` has been stored first.
   context_.run_task(
       context_.runners.archive,
-      [=, this, epoch_proofs = epoch_proofs_] {
+      [=, this, epoch_proofs = epoch_proofs_, committees = context_.committees] {
         scrub_epoch_index_ = scrub_epoch_proofs(context_, epoch_proofs, scrub_epoch_index_);
         if (needs_sync) context_.check_write(context_.results->sync());
-        scrub_history(context_, scrubbed);
-        return find_history_gaps(*context_.results, newest.height, context_.get_first_update_height(newest.height));
+        scrub_history(context_, scrubbed, committees);
+        const storage::ResultStore& store = *context_.results;
+        const Height first_update_height =
+            std::max(store.get_first_update_height(), context_.get_first_useful_update_height(newest.height));
+        return Scan{find_history_gaps(store, newest.height, first_update_height), first_update_height,
+                    Height(store.get_heights(storage::ResultPart::updates).get_first().value_or(0))};
       },
-      [=, this](std::vector<HistoryGap> gaps) {
+      [=, this](Scan scan) {
         is_scanning_ = false;
         if (!std::exchange(is_scan_outdated_, false) && !context_.has_failed)
-          on_scanned(newest, std::move(gaps), starts_pass);
+          on_scanned(newest, std::move(scan), starts_pass);
       });
 }
 
-void HistoryRepairer::on_scanned(const TrustedRoot& newest, std::vector<HistoryGap> gaps, bool starts_pass) {
-  HistoryStatus status{Height(1), context_.get_first_update_height(newest.height), 0, has_pass_stored_heights_};
-  for (const HistoryGap& gap : gaps) {
+void HistoryRepairer::on_scanned(const TrustedRoot& newest, Scan scan, bool starts_pass) {
+  HistoryStatus status{Height(1), scan.first_update_height, 0, has_pass_stored_heights_};
+  for (const HistoryGap& gap : scan.gaps) {
     if (gap.part == HistoryPart::results) status.start_height = gap.last + 1;
     status.update_start_height = std::max(status.update_start_height, gap.last + 1);
-    status.missing_block_count += (gap.last - gap.first).value + 1;
-    status.is_backfilling |= !backfill_.is_lost(gap);
+    const bool is_lost = backfill_.is_lost(gap);
+    const bool is_pruned_everywhere = is_lost && gap.part == HistoryPart::updates &&
+                                      gap.last < scan.oldest_update_height && !backfill_.has_unconfirmed_reply(gap);
+    if (!is_pruned_everywhere) status.missing_block_count += (gap.last - gap.first).value + 1;
+    status.is_backfilling |= !is_lost;
   }
   if (status_.is_backfilling && !status.is_backfilling && status_.missing_block_count > 0) {
-    spdlog::log(gaps.empty() ? spdlog::level::info : spdlog::level::err,
+    spdlog::log(status.missing_block_count == 0 ? spdlog::level::info : spdlog::level::err,
                 "backfill has ended; {} heights are missing on every validator", status.missing_block_count);
   }
   status_ = status;
@@ -99,7 +106,7 @@ void HistoryRepairer::on_scanned(const TrustedRoot& newest, std::vector<HistoryG
   std::ranges::transform(committee.get_validators(), std::back_inserter(members), &ValidatorInfo::index);
   if (const std::optional<Member> self = context_.find_member(committee)) std::erase(members, self->index);
   pass_root_ = newest;
-  backfill_.start_pass(std::move(gaps), std::move(members));
+  backfill_.start_pass(std::move(scan.gaps), std::move(members));
   request_missing();
 }
 

@@ -24,8 +24,14 @@ class HistoryRepairer {
   const HistoryStatus& get_status() const { return status_; }
 
  private:
+  struct Scan {
+    std::vector<catch_up::HistoryGap> gaps;
+    protocol::Height first_update_height;   // lower updates are not kept
+    protocol::Height oldest_update_height;  // the lowest that is stored
+  };
+
   void scan_store(const TrustedRoot& newest);
-  void on_scanned(const TrustedRoot& newest, std::vector<catch_up::HistoryGap> gaps, bool starts_pass);
+  void on_scanned(const TrustedRoot& newest, Scan scan, bool starts_pass);
   void request_missing();
   void save_lost_gaps();
 

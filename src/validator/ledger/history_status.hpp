@@ -9,7 +9,7 @@ struct HistoryStatus {
   // Every block, certificate and output from this height on is stored. Both are zero before the first scan.
   protocol::Height start_height;
   protocol::Height update_start_height;  // the same for account updates
-  uint64_t missing_block_count = 0;      // heights that lack results, or updates within the retention period
+  uint64_t missing_block_count = 0;      // heights that lack results, or updates that are not pruned everywhere
   // False once everything that any other validator may hold is durable here.
   bool is_backfilling = true;
 };

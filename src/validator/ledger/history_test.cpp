@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "ledger/cluster_testing.hpp"
+#include "storage/damage_testing.hpp"
 #include "storage/format.hpp"
 #include "storage/storage_testing.hpp"
 
@@ -79,6 +80,113 @@ TEST_F(HistoryTest, ReplacingEveryDiskInTurnLosesNoResultAndNoRetainedUpdate) {
       ASSERT_EQ(store.get_update(height, update.account).value().value().update, encode(update));
     }
   }
+}
+
+// The parameter is a directory of the result store.
+class LostFileTest : public HistoryTest, public testing::WithParamInterface<std::string> {
+ protected:
+  // The file is below the heights that the scrub reads meanwhile, because a restart moves that to the newest.
+  void expect_repair(const std::function<void()>& damage_file) {
+    validator.kill();
+    validator.start();
+    ASSERT_TRUE(wait_until_healthy(validator));
+    cluster.run_for(3s);
+    cluster.filter_message = [](ValidatorIndex, ValidatorIndex, Message& message) {
+      return std::holds_alternative<HistoryReply>(message) ? std::nullopt : std::optional<Duration>(1ms);
+    };
+    damage_file();
+    cluster.run_for(4s);
+    const HistoryStatus status = validator.ledger->get_status().history;
+    EXPECT_TRUE(status.is_backfilling);
+    EXPECT_EQ(status.update_start_height, Height(64));
+    EXPECT_EQ(status.start_height, Height(GetParam() == "updates" ? 1 : 64));
+    cluster.filter_message = nullptr;
+    ASSERT_TRUE(wait_until_healthy(validator));
+    EXPECT_EQ(validator.ledger->get_status().history.update_start_height, Height(1));
+    const storage::ResultStore& store = validator.ledger->get_result_store();
+    for (Height height(32); height < Height(64); ++height) {
+      const execution::BlockResult& expected = cluster.chain.get_result(height);
+      EXPECT_EQ(store.get_certificate(height).value().header.hash, expected.header.hash);
+      EXPECT_EQ(store.get_block(height).value().block->hash, expected.header.block_hash);
+      EXPECT_EQ(store.get_outputs(height).value().outputs, expected.outputs);
+      EXPECT_TRUE(store.get_updates(height));
+    }
+  }
+
+  const storage::Path path = "/data/results/" + GetParam() + "/000000000032.heights";
+};
+
+TEST_P(LostFileTest, IsNoticedAndRepairedOnALiveChain) {
+  cluster.run_to_height(40);
+  const Bytes older_contents = validator.disk->read_file(path).value();
+  cluster.run_to_height(800);
+  for (const auto damage : {storage::Damage::outdated, storage::Damage::truncated, storage::Damage::missing}) {
+    SCOPED_TRACE(get_name(damage));
+    // A repair appends the highest height first, so only a truncation to the index loses that one.
+    expect_repair([&] {
+      if (damage != storage::Damage::truncated) return damage_file(*validator.disk, path, damage, older_contents);
+      Bytes contents = validator.disk->read_file(path).value();
+      contents.resize(33 * 32);
+      ASSERT_TRUE(validator.disk->replace_file(path, contents));
+    });
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(HistoryTest, LostFileTest, testing::Values("blocks", "certificates", "outputs", "updates"));
+
+class ForeignFileTest : public LostFileTest {};
+
+TEST_P(ForeignFileTest, IsNoticedAndRepairedOnALiveChain) {
+  TestCluster other(70);
+  other.run_to_height(70);
+  cluster.run_to_height(800);
+  const Bytes contents = other.validators[3].disk->read_file(path).value();
+  expect_repair([&] { ASSERT_TRUE(validator.disk->replace_file(path, contents)); });
+}
+
+INSTANTIATE_TEST_SUITE_P(HistoryTest, ForeignFileTest, testing::Values("blocks", "certificates", "outputs"));
+
+TEST_F(HistoryTest, UpdatesAreBackfilledUpToTheBudgetAndOnlyOnce) {
+  cluster.run_to_height(600);
+  validator.options.max_update_bytes = 8 << 20;
+  replace_disk(validator);
+  ASSERT_TRUE(wait_until_healthy(validator));
+  cluster.run_for(3s);
+  validator.kill();
+  validator.start();
+  ASSERT_TRUE(wait_until_healthy(validator));
+  const uint64_t backfilled_count = validator.get_counters().backfilled_height_count;
+  cluster.run_for(5s);
+  cluster.is_halted = true;
+  cluster.run_for(3s);
+  EXPECT_LT(backfilled_count, 32);
+  EXPECT_EQ(validator.get_counters().backfilled_height_count, backfilled_count);
+  const HistoryStatus status = validator.ledger->get_status().history;
+  EXPECT_EQ(status.missing_block_count, 0);
+  uint64_t stored_bytes = 0;
+  for (const storage::Path& path : validator.disk->get_paths()) {
+    if (path.parent_path() == "/data/results/updates") stored_bytes += validator.disk->read_file(path).value().size();
+  }
+  EXPECT_LE(stored_bytes, 8 << 20);
+  EXPECT_GT(stored_bytes, 6 << 20);
+  const storage::ResultStore& store = validator.ledger->get_result_store();
+  EXPECT_TRUE(store.get_updates(status.update_start_height));
+  EXPECT_FALSE(store.get_updates(status.update_start_height - 1));
+}
+
+TEST_F(HistoryTest, UpdatesThatEveryPeerHasPrunedAreNotMissing) {
+  for (TestValidator& each : cluster.validators) {
+    each.options.max_update_bytes = 4 << 20;
+    replace_disk(each);
+  }
+  cluster.run_to_height(400);
+  validator.options.max_update_bytes = 1 << 30;
+  replace_disk(validator);
+  ASSERT_TRUE(wait_until_healthy(validator));
+  const HistoryStatus status = validator.ledger->get_status().history;
+  EXPECT_GT(status.update_start_height, Height(250));
+  EXPECT_LT(status.update_start_height, Height(350));
+  EXPECT_EQ(status.missing_block_count, 0);
 }
 
 TEST_F(HistoryTest, UpdatesComeFromTheOnlyPeerThatRetainsThem) {

@@ -100,9 +100,9 @@ std::vector<BatchPtr> read_pending_chain(Context& context, Hash digest, uint64_t
 Result<RecoveredLedger> Ledger::open(const Genesis& genesis, LedgerOptions options,
                                      const LedgerEnvironment& environment) {
   if (options.max_served_bytes_per_second == 0) return make_error("max_served_bytes_per_second must be positive");
-  if (options.update_retention_blocks < 2 * max_expiry_blocks) {
+  if (options.update_retention_blocks < min_update_retention_blocks) {
     return make_error("update_retention_blocks is {}, but proving a dropped order takes at least {}",
-                      options.update_retention_blocks, 2 * max_expiry_blocks);
+                      options.update_retention_blocks, min_update_retention_blocks);
   }
   const CommitteePtr genesis_committee = TUVALO_TRY(execution::State::create(genesis)).get_committee();
   storage::FileSystem& file_system = environment.file_system;
@@ -158,7 +158,10 @@ void Ledger::stop_at_fork(Height height, const Hash& own_hash, const Hashed<Bloc
   const Hash other_hash = other_block.height == height ? other_block.hash : other_block.get_parent_hash();
   service_->get_context().stop_at_fork({{height, own_hash, other_hash}, "final block", encode(other_block)});
 }
-void Ledger::remember_final_block(const Hashed<Block>& block) { service_->get_fork_detector().add_block(block); }
+void Ledger::remember_final_block(const Hashed<Block>& block) {
+  service_->get_fork_detector().add_recovered_block(block);
+}
+void Ledger::require_record(Height height) { service_->require_record(height); }
 bool Ledger::is_peer_cleared(ValidatorIndex peer) { return service_->get_fork_detector().is_peer_cleared(peer); }
 void Ledger::add_history(Height last_height, Bytes encoding) {
   service_->get_history_repairer().store_history(

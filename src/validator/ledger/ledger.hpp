@@ -15,12 +15,17 @@
 
 namespace tuvalo::ledger {
 
+// Proving a dropped order takes the account updates of this many blocks.
+inline constexpr uint64_t min_update_retention_blocks = 2 * protocol::max_expiry_blocks;
+
 struct LedgerOptions {
   storage::Path directory;       // gets the subdirectories "results" and "snapshots"
   storage::BatchLogOptions log;  // the order bodies, which may have a disk of their own
   // This validator is the member of each committee whose consensus key is among these. If none is, it only follows.
   std::vector<crypto::SigningKey> keys;
-  uint64_t update_retention_blocks = 8'192;
+  // Account updates are pruned at whichever limit comes first, but never within min_update_retention_blocks.
+  uint64_t max_update_bytes = uint64_t{128} << 30;
+  uint64_t update_retention_blocks = INT64_MAX;
   uint64_t max_served_bytes_per_second = 128 << 20;  // to all peers together
   bool executes_speculatively = true;
   // Validators that differ in it offer different manifests, so it is not part of a validator's configuration.
@@ -98,6 +103,9 @@ class Ledger {
   void on_block_finalized(const protocol::BlockPtr& block);
   // For a final block that consensus has recovered and may never report, because it lacks an ancestor.
   void remember_final_block(const protocol::Hashed<protocol::Block>& block);
+  // Consensus has no safety record that holds the final block at `height`, so the ledger syncs its hash before it
+  // executes it. Call it before on_block_finalized().
+  void require_record(protocol::Height height);
   // Call it for each message. While it is false the peer may be on another branch, so no proof may pass to or from it.
   bool is_peer_cleared(protocol::ValidatorIndex peer);
   // Takes untrusted, encoded HeightHistory values from `last_height` downwards, for a gap that ends there.
@@ -131,7 +139,8 @@ class Ledger {
   // The same within the account's share of ReadScheduler's quota. The state is also null if the read is refused.
   void read_account_state(const protocol::AccountId& account, AccountRead read);
   // The account's first certified updates above `after`, ascending and without gaps: at most `max_count`, and fewer if
-  // they are large. `not_stored` concerns the first of them, and `busy` says nothing about what is stored.
+  // they are large or slow to find. `not_stored` concerns the first of them. `busy` says nothing about what is stored,
+  // and a search that ends with it has made progress for the next.
   void read_updates(const protocol::AccountId& account, protocol::Height after, size_t max_count,
                     UpdatesHandler on_read);
   // For each account: the height of its latest update up to `height`, 0 if it has none, or nothing if unknown here.

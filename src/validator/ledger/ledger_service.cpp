@@ -52,6 +52,7 @@ void LedgerService::on_tick(Duration network_delay) {
   handle_certifier_output();
   archive_.maintain(get_snapshot_height(), false);
   exchange_statuses();
+  link_held_ancestors();
   fork_detector_.on_tick();
   snapshot_certifier_.on_tick();
   snapshot_fetcher_.on_tick(get_state_height());
@@ -83,8 +84,7 @@ void LedgerService::on_message(ValidatorIndex sender, Message message) {
         server_.on_request(sender, request);
       },
       [&](const AncestorReply& reply) {
-        const std::optional<AncestorRequest> missing = queue_.find_missing_ancestor();
-        if (!missing || reply.block->hash != missing->block_hash) return;
+        if (std::ranges::count(find_missing_ancestors(), reply.block->hash, &AncestorRequest::block_hash) == 0) return;
         ancestor_requested_at_ = {};
         on_block_finalized(reply.block);
       },

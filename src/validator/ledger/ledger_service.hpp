@@ -25,6 +25,7 @@ class LedgerService {
   void on_tick(Duration network_delay);
   void on_message(protocol::ValidatorIndex sender, catch_up::Message message);
   void on_block_finalized(const protocol::BlockPtr& block);
+  void require_record(protocol::Height height) { unrecorded_height_ = std::max(unrecorded_height_, height); }
   void on_block_proposed(protocol::BlockPtr block, const std::vector<protocol::BatchPtr>& batches);
   void append_block(protocol::BlockPtr block);
   void set_key_ring(execution::KeyRing keys);
@@ -65,6 +66,10 @@ class LedgerService {
   // Empty while no state is loaded.
   std::optional<protocol::Height> get_state_height() const;
   void acquire_blocks();
+  // For the lowest gap in the queue, and for the highest among the hashes that are known to be final.
+  std::vector<catch_up::AncestorRequest> find_missing_ancestors() const;
+  // Narrows that highest gap with blocks from the batch log.
+  void link_held_ancestors();
   void add_ready_block(ReadyBlock block);
   void exchange_statuses();
   void update_caught_up();
@@ -115,6 +120,7 @@ class LedgerService {
 
   protocol::Height recovered_height_;
   protocol::Height trusted_height_;
+  protocol::Height unrecorded_height_;               // up to it, blocks from consensus wait for `fetch_record_` too
   std::optional<protocol::Height> required_height_;  // to count as caught up
   // Blocks up to it are taken only with a certificate, because a wrong verdict may have caused the mismatch.
   protocol::Height mismatch_height_;

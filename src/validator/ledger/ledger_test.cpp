@@ -258,6 +258,62 @@ TEST_F(LedgerTest, FindsUpdatesAfterAnIdlePeriodLongerThanOneTurnOfReads) {
   EXPECT_EQ(read_page(0, registration_height, 2), (std::vector{Height(350), Height(351)}));
 }
 
+TEST_F(LedgerTest, EveryUpdateOfALongGapIsServedAfterADiskReplacementWithTwoReadsEach) {
+  cluster.run_to_height(1'200);
+  validator.kill();
+  validator.disk = std::make_unique<storage::MemoryFileSystem>();
+  validator.start();
+  ASSERT_TRUE(cluster.run_until([&] { return validator.has_all_history(); }));
+  restart_and_halt();
+  // Its updates are too many to follow again for each page, and too far apart to scan for.
+  constexpr size_t trader_index = 3;
+  const std::vector<Height> expected = chain.get_update_heights(trader_index);
+  const uint64_t start_bytes = validator.disk->get_read_byte_count();
+  std::vector<Height> heights{expected.front()};
+  while (heights.size() < expected.size()) {
+    const std::vector<Height> page = read_page(trader_index, heights.back(), 8).value();
+    ASSERT_EQ(page.size(), std::min<size_t>(8, expected.size() - heights.size()));
+    heights.insert(heights.end(), page.begin(), page.end());
+  }
+  EXPECT_EQ(heights, expected);
+  // Reading an update takes one chunk of 32 KiB. The third covers directories and the scrub.
+  EXPECT_LT(validator.disk->get_read_byte_count() - start_bytes, expected.size() * 3 * (32 << 10));
+}
+
+TEST_F(LedgerTest, ASlowSearchAnswersBusyAndContinuesInTheBackground) {
+  chain.first_trading_height = Height(700);
+  cluster.run_to_height(1'500);
+  restart_and_halt();
+  const Height registration_height = chain.get_update_heights(0).front();
+  std::optional<UpdatesPage> page;
+  const auto read_slowly = [&] {
+    page.reset();
+    validator.ledger->read_updates(chain.get_account_id(0), registration_height, 2,
+                                   [&](UpdatesPage result) { page = std::move(result); });
+    ASSERT_TRUE(cluster.run_until([&] { return page.has_value(); }));
+  };
+  validator.archive_runner.delay = 300ms;
+  read_slowly();
+  ASSERT_FALSE(*page);
+  EXPECT_EQ(page->error(), UpdatesFailure::busy);
+  cluster.run_for(2s);
+  read_slowly();
+  ASSERT_EQ(page->value().size(), 2);
+  EXPECT_EQ(page->value().front().update.update.height, Height(700));
+}
+
+TEST_F(LedgerTest, UpdatesBelowAHoleAreServedAndNoneAcrossIt) {
+  cluster.run_to_height(200);
+  cluster.is_halted = true;
+  cluster.run_for(2s);
+  for (TestValidator& each : cluster.validators)
+    ASSERT_TRUE(each.disk->remove_file("/data/results/updates/000000000096.heights"));
+  restart_and_halt();
+  EXPECT_EQ(read_page(3, Height(64), 8), (std::vector{Height(72), Height(80), Height(88)}));
+  EXPECT_EQ(read_page(3, Height(88), 8), std::nullopt);
+  EXPECT_EQ(read_page(3, Height(120), 2), (std::vector{Height(128), Height(136)}));
+}
+
 TEST_F(LedgerTest, FloodOfReadsIsRefusedAndDoesNotDelayBlocks) {
   cluster.run_to_height(100);
   size_t answered_count = 0;

@@ -79,7 +79,8 @@ void bind_validator(TomlSchema& schema, ValidatorConfig& config, ValidatorFiles&
   schema.require("data_directory", config.data_directory);
   schema.bind("body_directory", config.body_directory);
   schema.bind("max_body_bytes", config.max_body_bytes, int64_t{1} << 20);
-  schema.bind("update_retention_blocks", config.update_retention_blocks, 2 * protocol::max_expiry_blocks);
+  schema.bind("max_update_bytes", config.max_update_bytes, int64_t{1} << 20);
+  schema.bind("update_retention_blocks", config.update_retention_blocks, ledger::min_update_retention_blocks);
   schema.bind("max_served_bytes_per_second", config.max_served_bytes_per_second, min_served_bytes_per_second);
   schema.bind_table("listen", [&](TomlSchema& table) {
     table.require("peer", config.listen.peer);

@@ -49,7 +49,7 @@ auto get_tunable_values(const ValidatorConfig& config) {
                     config.lanes.max_direct_bytes_per_second, config.lanes.max_pool_bytes,
                     config.verification.hedge_delay, config.verification.hedge_interval,
                     config.verification.report_interval, config.verification.checks_every_batch, config.log_level.name,
-                    config.update_retention_blocks, config.max_served_bytes_per_second);
+                    config.max_update_bytes, config.update_retention_blocks, config.max_served_bytes_per_second);
 }
 
 TEST_F(ConfigFileTest, CommentedKeysOfTheValidatorExampleShowTheDefaults) {

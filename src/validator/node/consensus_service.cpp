@@ -92,7 +92,10 @@ void ConsensusService::run_command(consensus::Command& command) {
       [&](PersistSafetyRecord& persist) { persist_safety_record(std::move(persist.record)); },
       [&](BuildPayload& request) { leader_.request_payload(consensus_->get_committee(), request); },
       [&](RequirePayload& request) { handlers_.on_proposal(request); },
-      [&](BlockFinalized& finalized) { handlers_.on_finalized(finalized.block); },
+      [&](BlockFinalized& finalized) {
+        if (!finalized.is_recorded) context_.ledger.require_record(finalized.block->height);
+        handlers_.on_finalized(finalized.block);
+      },
       [&](EpochStarted& started) { handlers_.on_epoch_started(started.committee); },
       [&](EquivocationFound& found) {
         switch (found.type) {

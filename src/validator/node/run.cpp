@@ -9,6 +9,7 @@
 
 #include "api/api_client.hpp"
 #include "api/connection_limits.hpp"
+#include "api/finality_time_file.hpp"
 #include "ledger/history.hpp"
 #include "net/system_runtime.hpp"
 #include "node/consensus_service.hpp"
@@ -126,11 +127,11 @@ Result<> run_validator(const ValidatorConfig& config) {
   net::SystemRuntime runtime;
   ValidatorConfig limited_config = config;
   limited_config.max_trader_file_count = TUVALO_TRY(api::get_connection_limits()).trader_count;
-  const auto validator =
-      create_validator(std::move(limited_config),
-                       {runtime, storage::get_posix_file_system(), crypto::get_system_random(), fail, {}, {}, [&] {
-                          return read_location(config.data_directory);
-                        }});
+  const auto validator = create_validator(
+      std::move(limited_config),
+      {runtime, storage::get_posix_file_system(), crypto::get_system_random(), fail, {}, {}, api::read_boot_id(), [&] {
+         return read_location(config.data_directory);
+       }});
   std::optional<ValidatorHttp> http;
   validator->start()
       .and_then([&] {

@@ -44,6 +44,8 @@ struct ValidatorEnvironment {
   // Optional, and called on the core loop.
   std::function<void(const protocol::BlockPtr&)> on_block_finalized;
   std::function<void(const execution::BlockResultPtr&)> on_block_executed;
+  // Equal for two processes only if their monotonic clocks have the same origin. Empty if that is unknown.
+  std::string boot_id{};
   // Returns a text that no copy of the data directory shares, on any host.
   std::function<std::string()> read_data_location = [] { return std::string(); };
 };

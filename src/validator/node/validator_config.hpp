@@ -45,6 +45,7 @@ struct ValidatorConfig {
   std::filesystem::path data_directory;
   std::filesystem::path body_directory;  // empty: inside the data directory
   uint64_t max_body_bytes = uint64_t{64} << 30;
+  uint64_t max_update_bytes = ledger::LedgerOptions().max_update_bytes;
   uint64_t update_retention_blocks = ledger::LedgerOptions().update_retention_blocks;
   uint64_t max_served_bytes_per_second = ledger::LedgerOptions().max_served_bytes_per_second;
 

@@ -18,6 +18,8 @@ constexpr Duration peer_report_timeout = 2s;
 constexpr uint64_t max_current_lag_blocks = 64;
 // In a partial partition, blocks can be this far apart.
 constexpr Duration progress_timeout = 5s;
+// After a restart, it can add this much to the age of the newest block.
+constexpr Duration finality_time_save_interval = 500ms;
 
 namespace {
 
@@ -87,11 +89,24 @@ void ValidatorCore::on_tick(Instant due_time) {
   core_.post_after(tick_interval, [this, due_time = clock_.get_now() + tick_interval] { on_tick(due_time); });
 }
 
+void ValidatorCore::save_finality_time(Instant time) {
+  const Instant now = clock_.get_now();
+  if (environment_.boot_id.empty() || now < finality_time_save_at_) return;
+  finality_time_save_at_ = now + finality_time_save_interval;
+  archive_->post([this, time] { finality_time_file_.save_time(time); });
+}
+
 api::BlockAge ValidatorCore::compute_certified_block_age(const ledger::LedgerStatus& ledger) {
   api::AgeEvidence evidence{.started_at = started_at_, .block_time_ms = ledger.certified_time_ms};
   if (ledger.certified_epoch.value < committees_.size()) {
     evidence.time_before_finality = consensus_->get_consensus().find_time_before_finality(
         *committees_[ledger.certified_epoch.value], ledger.certified_height);
+  }
+  if (evidence.time_before_finality) {
+    save_finality_time(*evidence.time_before_finality);
+  } else {
+    evidence.inherited_time =
+        consensus_->get_consensus().find_inherited_time(*committee_, finality_time_file_.get_inherited_time());
   }
   return api::compute_block_age(evidence, clock_.get_now(), get_chain_time_ms());
 }

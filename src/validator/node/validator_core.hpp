@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "api/block_age.hpp"
+#include "api/finality_time_file.hpp"
 #include "net/sharded_loop.hpp"
 #include "node/absence_service.hpp"
 #include "node/block_timeline.hpp"
@@ -91,6 +92,7 @@ class ValidatorCore final : public Validator, private ledger::Host {
   // Whether blocks would carry its reports and attestations. In a halt they would only fill its lane.
   bool is_following_chain() const;
   ingress::ChainStatus get_chain_status() const { return {status_.state, status_.finalized_height, status_.age}; }
+  void save_finality_time(Instant time);
   api::BlockAge compute_certified_block_age(const ledger::LedgerStatus& ledger);
   uint64_t get_chain_time_ms() { return consensus_->get_consensus().get_chain_time_ms(clock_.get_now()); }
 
@@ -101,9 +103,12 @@ class ValidatorCore final : public Validator, private ledger::Host {
   net::Loop& core_;
   TaskRunner& execution_;
   WorkerPool& compute_;
+  TaskRunner* archive_ = nullptr;  // set when the ledger opens
   Metrics metrics_;
   BlockTimeline timeline_{clock_, metrics_};
   const Instant started_at_ = clock_.get_now();
+  api::FinalityTimeFile finality_time_file_{environment_.file_system, config_.data_directory, environment_.boot_id};
+  Instant finality_time_save_at_{};
   protocol::SignatureChecker checker_;
   health::PeerHealthTable peers_{clock_.get_now()};
 

@@ -50,6 +50,7 @@ Result<ledger::RecoveredLedger> ValidatorCore::open_ledger() {
   ledger::LedgerOptions options{.directory = config_.data_directory, .keys = config_.consensus_keys};
   options.log.directory = config_.body_directory.empty() ? config_.data_directory / "bodies" : config_.body_directory;
   options.log.max_bytes = config_.max_body_bytes;
+  options.max_update_bytes = config_.max_update_bytes;
   options.update_retention_blocks = config_.update_retention_blocks;
   options.max_served_bytes_per_second = config_.max_served_bytes_per_second;
   options.executes_speculatively = config_.threads.has_speculation_thread;
@@ -61,6 +62,7 @@ Result<ledger::RecoveredLedger> ValidatorCore::open_ledger() {
                                 runtime.create_loop("log", Priority::latency_critical),
                                 runtime.create_loop("archive", Priority::normal),
                                 compute_};
+  archive_ = &runners.archive;
   return ledger::Ledger::open(
       config_.genesis, std::move(options),
       {runners, clock_, environment_.file_system, {config_.storage_key, environment_.random}, checker_, *this});
