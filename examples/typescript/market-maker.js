@@ -38,7 +38,7 @@ async function replaceQuotes() {
   if (state !== "trading") throw new Error(`${marketName} is ${state}`);
   if (isMarkStale) throw new Error(`${marketName} has no fresh oracle price`);
   const offset = (oraclePrice * halfSpreadBps) / 10_000n + 1n;
-  // If this program dies, the chain cancels its quotes.
+  // If this program dies, the chain cancels its quotes. The default scope keeps the position's stop-loss.
   trader.submitOperation({ kind: "setDeadManSwitch", market, timeoutMs: 5000 });
   trader.submitOperation({ kind: "cancelAll", market, scope: "resting" });
   const placeQuote = (side, price) =>
@@ -61,4 +61,9 @@ while (isRunning) {
 }
 const { state } = await trader.submitOperation({ kind: "cancelAll", market, scope: "resting" }, 40).waitUntilFinal();
 console.log(`cancel-all: ${state}`);
+// An armed switch would cancel the orders that the owner places next. If the cancel failed, it must still fire.
+if (state === "saved") {
+  const disarm = trader.submitOperation({ kind: "setDeadManSwitch", market, timeoutMs: 0 }, 40);
+  console.log(`disarming the dead-man switch: ${(await disarm.waitUntilFinal()).state}`);
+}
 trader.close();

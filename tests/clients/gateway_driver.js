@@ -28,7 +28,7 @@ function deriveChainOrderId(name) {
 /** Returns the HTTP method, the path under /fapi/v1, the parameters and, if there is one, the WebSocket method. */
 function makeRequest({ kind, order, price, totalSize, scope, timeoutMs }, { tick, lot }) {
   if (kind === "cancelAll") return ["DELETE", scope === "resting" ? "allOpenOrders" : "algoOpenOrders", {}];
-  if (kind === "deadMan") return ["POST", "countdownCancelAll", { countdownTime: timeoutMs }];
+  if (kind === "deadMan") return ["POST", "countdownCancelAll", { countdownTime: timeoutMs, scope: "ALL" }];
   const path = order.trigger ? "algoOrder" : "order";
   const nameField = kind === "place" ? "newClientOrderId" : "origClientOrderId";
   const name = { [order.trigger ? "clientAlgoId" : nameField]: getOrderName(order) };

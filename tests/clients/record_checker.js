@@ -134,8 +134,12 @@ function checkBulkCancels({ actions, blockTimesMs }, chain, report) {
   };
   const bulkActions = actions.filter((action) => /cancelAll|deadMan/.test(action.kind) && mayHaveExecuted(action));
   const placements = listEffectiveActions(actions, chain, ["place"]);
-  const isInScope = ({ kind, market, scope }, { order }) =>
-    market === order.market && (kind === "deadMan" || (scope === "triggers") === !!order.trigger);
+  // An order fires at the end of a block. In later blocks it belongs to the scope `resting`.
+  const awaitsTrigger = ({ order, orderId }, height) =>
+    !!order.trigger && !(chain.listEvents(orderId, "orderTriggered")[0]?.height < height);
+  const isInScope = ({ kind, market, scope }, placement, height) =>
+    market === placement.order.market &&
+    (kind === "deadMan" || (scope === "triggers") === awaitsTrigger(placement, height));
   for (const bulk of bulkActions.filter(({ answer, timeoutMs }) => answer === "executed" && timeoutMs !== 0)) {
     const isSwitch = bulk.kind === "deadMan";
     const endHeight = isSwitch ? findFiringHeight(bulk.maxHeight, bulk) : bulk.maxHeight;
@@ -147,7 +151,9 @@ function checkBulkCancels({ actions, blockTimesMs }, chain, report) {
       (other.height ?? other.minHeight) < endHeight &&
       other.maxHeight >= bulk.minHeight;
     if (endHeight === Infinity || (isSwitch && bulkActions.some(mayReplaceSwitch))) continue;
-    for (const placement of placements.filter((other) => isInScope(bulk, other) && isSentBefore(other, bulk))) {
+    const isCovered = (other) =>
+      [bulk.height ?? bulk.minHeight, bulk.maxHeight].every((height) => isInScope(bulk, other, height));
+    for (const placement of placements.filter((other) => isCovered(other) && isSentBefore(other, bulk))) {
       if (chain.findEnd(placement.orderId)?.height <= endHeight) continue;
       report(isSwitch ? "a dead-man switch fires" : "a cancel-all ends earlier orders", bulk, placement);
     }
@@ -156,7 +162,7 @@ function checkBulkCancels({ actions, blockTimesMs }, chain, report) {
     const { reason, height } = chain.findEnd(placement.orderId) ?? {};
     const isCause = (bulk) => {
       const minHeight = bulk.height ?? bulk.minHeight;
-      if (!isInScope(bulk, placement) || height < minHeight) return false;
+      if (!isInScope(bulk, placement, height) || height < minHeight) return false;
       if (reason === "cancel_all") return bulk.scope && height <= bulk.maxHeight && !isSentBefore(bulk, placement);
       const isDue = bulk.timeoutMs > 0 && blockTimesMs[height] >= blockTimesMs[minHeight] + bulk.timeoutMs;
       return isDue && height <= findFiringHeight(bulk.maxHeight, bulk);

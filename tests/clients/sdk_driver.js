@@ -68,7 +68,8 @@ export class SdkDriver {
     if (kind === "cancel") return trader.cancelOrder({ clientOrderId, market });
     if (kind === "amend") return trader.amendOrder({ clientOrderId, market, price, totalSize });
     if (kind === "cancelAll") return trader.submitOperation({ kind, market, scope });
-    if (kind === "deadMan") return trader.submitOperation({ kind: "setDeadManSwitch", market, timeoutMs });
+    if (kind === "deadMan")
+      return trader.submitOperation({ kind: "setDeadManSwitch", market, timeoutMs, scope: "all" });
     return trader.submitOperation({ kind, amount, destination: withdrawalDestination });
   }
 }

@@ -121,6 +121,14 @@ test("the market maker runs on the packed npm package, is filled, and cancels it
   maker.kill("SIGINT");
   assert.deepEqual(await once(maker, "exit"), [0, null]);
   assert.deepEqual((await runCommand(2, "order", "list")).orders, []);
+
+  // The maker's switch had a timeout of 5 s, so it would fire before this one.
+  const restingOrder = ["order", "place", "buy", "0.01", "BTCUSDC", "--price", "95000"];
+  await runCommand(2, ...restingOrder);
+  await runCommand(3, ...restingOrder);
+  await runCommand(3, "order", "cancel-after", "5000");
+  await waitUntil("the later switch has fired", async () => (await runCommand(3, "order", "list")).orders.length === 0);
+  assert.equal((await runCommand(2, "order", "list")).orders.length, 1);
 });
 
 test("the ccxt example places and cancels an order", async () => {

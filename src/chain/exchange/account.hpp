@@ -138,6 +138,7 @@ struct alignas(64) Account {
   uint16_t open_position_count = 0;
   uint16_t isolated_margin_count = 0;  // Of the positions whose isolated margin is not zero.
   uint16_t trigger_count = 0;
+  uint16_t protective_count = 0;         // They are part of `trigger_count`.
   uint16_t cancelled_trigger_count = 0;  // They await removal, and are not part of `trigger_count`.
   bool is_liquidating = false;           // For the cross positions.
   bool is_in_review_queue = false;

@@ -64,7 +64,7 @@ class Selection {
   void visit_lists(auto&& visit) {
     const auto visit_position = [&](Position& position) {
       if (position.reduce_only_orders.count > 0) visit(position, position.reduce_only_orders);
-      if (position.plain_orders.count > 0 && !filter_.only_reduce_only) visit(position, position.plain_orders);
+      if (position.plain_orders.count > 0 && !filter_.reduce_only_side) visit(position, position.plain_orders);
     };
     if (filter_.scope == CancelScope::triggers || account_.resting_order_count == 0) return;
     if (!filter_.market) {
@@ -75,12 +75,15 @@ class Selection {
   }
 
   void visit_triggers(auto&& visit) {
-    if (filter_.scope == CancelScope::resting || account_.trigger_count == 0) return;
+    if (account_.trigger_count == 0 || (filter_.scope == CancelScope::resting && state_.fired_triggers.empty())) return;
     visit_trigger_orders(state_, index_, [&](TriggerOrder& trigger) {
       const protocol::PlaceOrder& order = trigger.order;
       if (trigger.cancel_reason || filter_.market.value_or(order.market) != order.market) return;
       if (filter_.spares_due_isolated_triggers && is_due_for_isolated_position(order)) return;
-      if (order.reduce_only || !filter_.only_reduce_only) visit(trigger);
+      if (filter_.spares_protective && trigger.is_protective()) return;
+      const CancelScope scope = trigger.phase == TriggerPhase::fired ? CancelScope::resting : CancelScope::triggers;
+      if (filter_.scope != CancelScope::all && filter_.scope != scope) return;
+      if (!filter_.reduce_only_side || (order.reduce_only && order.side == filter_.reduce_only_side)) visit(trigger);
     });
   }
 
@@ -157,6 +160,7 @@ void queue_cancelled_list(State& state, AccountIndex account, Position& position
 }
 
 void mark_trigger_cancelled(State& state, AccountIndex account, TriggerOrder& trigger, CancelReason reason) {
+  state.accounts[account].protective_count -= trigger.is_protective() ? 1 : 0;
   trigger.cancel_reason = reason;
   --state.accounts[account].trigger_count;
   if (state.accounts[account].cancelled_trigger_count++ == 0) state.cancelled_orders.try_emplace(account);

@@ -14,7 +14,8 @@ static_assert(2 * shared_resting_orders < 1 << generation_bits, "a generation mu
 struct CancelFilter {
   std::optional<MarketId> market;
   protocol::CancelScope scope = protocol::CancelScope::all;
-  bool only_reduce_only = false;
+  std::optional<Side> reduce_only_side{};  // Selects only the reduce-only orders on this side.
+  bool spares_protective = false;
   bool spares_due_isolated_triggers = false;  // They only wait for their market to resume matching.
 };
 
@@ -44,7 +45,7 @@ inline OrderIndex find_open_match(State& state, MarketId market, Side side, int6
   return state.books.find_match(market, side, limit_price);
 }
 
-// OrderBooks::visit_orders() up to `limit_price`, without cancelled orders.
+// Calls `visit(index)` for the open orders up to `limit_price` in their order of priority, until it returns false.
 void visit_open_orders(State& state, MarketId market, Side side, int64_t limit_price, auto&& visit) {
   std::vector<OrderIndex> cancelled;
   state.books.visit_levels(market, side, [&](int64_t price, const OrderBooks::Level& level) {
@@ -52,7 +53,7 @@ void visit_open_orders(State& state, MarketId market, Side side, int64_t limit_p
     for (OrderIndex index = level.first; index != no_index; index = state.books[index].next_in_level) {
       if (is_cancelled(state, state.books[index])) {
         cancelled.push_back(index);
-      } else if (!visit(state.books[index])) {
+      } else if (!visit(index)) {
         return false;
       }
     }

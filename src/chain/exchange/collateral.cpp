@@ -23,14 +23,19 @@ int64_t compute_overdraft_work(int64_t overdraft_count) {
   return std::clamp<int64_t>(overdraft_count / overdrafts_per_work_unit, 0, max_account_steps);
 }
 
-// Cancels the resting orders if there are more than `limit`, and likewise the trigger orders.
+bool is_trigger_table_crowded(const State& state) { return state.triggers.size() >= shared_triggers; }
+
+// Cancels the resting orders if there are more than `limit`, and likewise the trigger orders. Protective orders count
+// only while other accounts need their entries.
 void cancel_orders_above(State& state, AccountIndex index, int64_t limit) {
-  if (state.accounts[index].resting_order_count > limit) {
-    cancel_orders(state, index, {.scope = protocol::CancelScope::resting}, CancelReason::insufficient_collateral);
-  }
-  if (state.accounts[index].trigger_count > limit) {
-    cancel_orders(state, index, {.scope = protocol::CancelScope::triggers}, CancelReason::insufficient_collateral);
-  }
+  const Account& account = state.accounts[index];
+  const auto cancel = [&](const CancelFilter& filter) {
+    cancel_orders(state, index, filter, CancelReason::insufficient_collateral);
+  };
+  if (account.resting_order_count > limit) cancel({.scope = protocol::CancelScope::resting, .spares_protective = true});
+  if (account.trigger_count - account.protective_count > limit)
+    cancel({.scope = protocol::CancelScope::triggers, .spares_protective = true});
+  if (account.trigger_count > limit && is_trigger_table_crowded(state)) cancel({});
 }
 
 }  // namespace
@@ -67,6 +72,7 @@ void trim_unbacked_state(State& state) {
                         base_entries + unbacked_entry_factor * (get_collateral(state, account) / collateral_per_entry));
     if (account.open_position_count == 0 && get_collateral(state, account) < collateral_per_entry)
       cancel_orders_above(state, index, 0);
+    if (is_trigger_table_crowded(state)) cancel_unbacked_orders(state, index);
     if (account.resting_order_count == 0) account.positions.release_memory();
   }
 }

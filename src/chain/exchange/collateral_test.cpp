@@ -36,7 +36,13 @@ class Work : public VenueTest {
   void add_trigger_backlog() {
     for (int index = 0; index < 40; ++index) {
       const AccountIndex account = add_account(to_usd(1'000));
-      for (int count = 0; count < 256; ++count) ASSERT_EQ(apply(account, make_stop(-1, 99)), "ok");
+      trade(account, maker, 1, 100);
+      for (int count = 0; count < 256; ++count) {
+        PlaceOrder stop = make_stop(-1, 99);
+        stop.type = OrderType::limit;
+        stop.price = Price(200);
+        ASSERT_EQ(apply(account, stop), "ok");
+      }
     }
   }
 };
@@ -105,6 +111,7 @@ TEST_F(Work, ManySweepsFillABoundedNumberOfOrdersAndLeaveOthersTheirReserve) {
 
 TEST_F(Work, TriggerBacklogDelaysNoOtherMarket) {
   add_trigger_backlog();
+  trade(maker, add_account(to_usd(1'000)), 2, 100, other_market);
   for (const int64_t price : {99, 98}) {
     ASSERT_EQ(apply(maker, make_stop(-1, price, other_market)), "ok");
     for (const MarketId id : {market, other_market}) set_price(price, id);

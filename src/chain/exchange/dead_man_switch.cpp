@@ -6,79 +6,86 @@
 namespace tuvalo::exchange {
 namespace {
 
+using protocol::DeadManScope;
+
 // Returns the work done.
-int64_t cancel_covered_orders(State& state, const DeadManKey& key) {
+int64_t cancel_covered_orders(State& state, const DeadManKey& key, DeadManScope scope) {
   const auto& [account, market] = key;
-  const int64_t work = cancel_orders(state, account, {market}, CancelReason::dead_man_switch);
-  // The trigger orders of other markets were visited too.
+  const int64_t work =
+      cancel_orders(state, account, {.market = market, .spares_protective = scope != DeadManScope::all},
+                    CancelReason::dead_man_switch);
+  // The trigger orders that remain were visited too.
   return work + state.accounts[account].trigger_count;
 }
 
-// Whether a switch that covers `market` fired so recently that an order signed before it can still arrive.
-bool has_fired_switch(const State& state, AccountIndex account, MarketId market) {
-  const auto has_fired = [&](std::optional<MarketId> scope) {
-    const auto entry = state.fired_switch_heights.find({account, scope});
-    return entry != state.fired_switch_heights.end() && state.height - entry->second <= fired_switch_blocks;
+// Whether `predicate` holds for one of `switches` that covers an order in `market`.
+bool has_covering_switch(const auto& switches, AccountIndex account, MarketId market, bool is_protective,
+                         const auto& predicate) {
+  const auto covers_order = [&](std::optional<MarketId> switch_market) {
+    const auto entry = switches.find({account, switch_market});
+    return entry != switches.end() && (!is_protective || entry->second.scope == DeadManScope::all) &&
+           predicate(entry->second);
   };
-  return has_fired(std::nullopt) || has_fired(market);
+  return covers_order(std::nullopt) || covers_order(market);
+}
+
+// Whether an order that was signed before the switch fired can still arrive.
+bool is_recent(const State& state, const FiredSwitch& fired) {
+  return state.height - fired.height <= fired_switch_blocks;
 }
 
 }  // namespace
 
 int64_t count_switches(const State& state, AccountIndex account) {
-  const auto& deadlines_ms = state.dead_man_deadlines_ms;
-  return std::distance(deadlines_ms.lower_bound({account, std::nullopt}),
-                       deadlines_ms.lower_bound({account + 1, std::nullopt}));
+  return std::distance(state.armed_switches.lower_bound({account, std::nullopt}),
+                       state.armed_switches.lower_bound({account + 1, std::nullopt}));
 }
 
 TradingResult apply_action(State& state, AccountIndex account, const protocol::SetDeadManSwitch& action) {
   if (action.timeout_ms != 0 && action.timeout_ms < min_dead_man_timeout_ms)
     return refuse(TradingRefusal::invalid_timeout);
-  auto& deadlines_ms = state.dead_man_deadlines_ms;
   const DeadManKey key{account, action.market};
-  if (const auto entry = deadlines_ms.extract(key)) {
-    state.dead_man_queue.erase({entry.mapped(), key});
-    if (entry.mapped() <= state.time_ms) cancel_covered_orders(state, key);
+  if (const auto entry = state.armed_switches.extract(key)) {
+    const auto [deadline_ms, scope] = entry.mapped();
+    state.dead_man_queue.erase({deadline_ms, key});
+    if (deadline_ms <= state.time_ms) cancel_covered_orders(state, key, scope);
   } else if (action.timeout_ms != 0) {
     TUVALO_TRY(check_backing(state, state.accounts[account], count_switches(state, account)));
   }
-  state.fired_switch_heights.erase(key);
+  state.fired_switches.erase(key);
   if (action.timeout_ms != 0) {
     const uint64_t deadline_ms = state.time_ms + action.timeout_ms;
-    deadlines_ms.emplace(key, deadline_ms);
+    state.armed_switches.emplace(key, ArmedSwitch{deadline_ms, action.scope});
     state.dead_man_queue.emplace(deadline_ms, key);
   }
   return {};
 }
 
 void fire_dead_man_switches(State& state) {
-  auto& fired = state.fired_switch_heights;
-  if (state.height % fired_switch_blocks == 0) {
-    absl::erase_if(fired, [&](const auto& entry) { return state.height - entry.second > fired_switch_blocks; });
-  }
+  if (state.height % fired_switch_blocks == 0)
+    absl::erase_if(state.fired_switches, [&](const auto& entry) { return !is_recent(state, entry.second); });
   auto& queue = state.dead_man_queue;
   for (int64_t work = dead_man_work_per_block; work > 0 && !queue.empty() && queue.begin()->first <= state.time_ms;) {
     const DeadManKey key = queue.extract(queue.begin()).value().second;
-    state.dead_man_deadlines_ms.erase(key);
-    work -= work_per_dead_man_switch + cancel_covered_orders(state, key);
-    fired[key] = state.height;
+    const DeadManScope scope = state.armed_switches.extract(key).mapped().scope;
+    work -= work_per_dead_man_switch + cancel_covered_orders(state, key, scope);
+    state.fired_switches[key] = {state.height, scope};
   }
 }
 
-bool has_expired_switch(const State& state, AccountIndex account, MarketId market) {
-  const uint64_t time_ms = state.time_ms;
-  if (state.dead_man_queue.empty() || state.dead_man_queue.begin()->first > time_ms) return false;
-  const auto has_expired = [&](std::optional<MarketId> scope) {
-    const auto entry = state.dead_man_deadlines_ms.find({account, scope});
-    return entry != state.dead_man_deadlines_ms.end() && entry->second <= time_ms;
-  };
-  return has_expired(std::nullopt) || has_expired(market);
+bool has_expired_switch(const State& state, AccountIndex account, MarketId market, bool is_protective) {
+  if (state.dead_man_queue.empty() || state.dead_man_queue.begin()->first > state.time_ms) return false;
+  return has_covering_switch(state.armed_switches, account, market, is_protective,
+                             [&](const ArmedSwitch& armed) { return armed.deadline_ms <= state.time_ms; });
 }
 
-TradingResult check_switches(const State& state, AccountIndex account, MarketId market) {
-  const bool has_fired = !state.fired_switch_heights.empty() && has_fired_switch(state, account, market);
-  return has_fired || has_expired_switch(state, account, market) ? refuse(TradingRefusal::dead_man_switch_fired)
-                                                                 : TradingResult();
+TradingResult check_switches(const State& state, AccountIndex account, MarketId market, bool is_protective) {
+  const bool has_fired = !state.fired_switches.empty() &&
+                         has_covering_switch(state.fired_switches, account, market, is_protective,
+                                             [&](const FiredSwitch& fired) { return is_recent(state, fired); });
+  return has_fired || has_expired_switch(state, account, market, is_protective)
+             ? refuse(TradingRefusal::dead_man_switch_fired)
+             : TradingResult();
 }
 
 }  // namespace tuvalo::exchange

@@ -12,10 +12,12 @@ namespace tuvalo::exchange {
 void fire_dead_man_switches(State& state);
 
 // Whether a switch that covers `market` has expired and waits for its turn to fire. Its orders must not fill.
-bool has_expired_switch(const State& state, AccountIndex account, MarketId market);
+// For a protective order, only a switch with the scope `all` counts.
+bool has_expired_switch(const State& state, AccountIndex account, MarketId market, bool is_protective = false);
 
 // Refuses every order and every change that could trade while a switch that covers `market` has expired or just fired.
-[[nodiscard]] TradingResult check_switches(const State& state, AccountIndex account, MarketId market);
+[[nodiscard]] TradingResult check_switches(const State& state, AccountIndex account, MarketId market,
+                                           bool is_protective = false);
 
 int64_t count_switches(const State& state, AccountIndex account);
 

@@ -1,4 +1,4 @@
-// No order of any kind fills after its dead-man switch has expired.
+// No order of any kind fills after a dead-man switch with the scope `all` has expired.
 #include "exchange/assertions_testing.hpp"
 #include "exchange/limits.hpp"
 
@@ -21,7 +21,7 @@ class DeadManSwitch : public VenueTest {
   }
 
   void expire_switch() {
-    ASSERT_EQ(apply(trader, SetDeadManSwitch{market, 101}), "ok");
+    ASSERT_EQ(apply(trader, SetDeadManSwitch{market, 101, DeadManScope::all}), "ok");
     advance_block(200);
   }
 
@@ -64,6 +64,16 @@ TEST_F(DeadManSwitch, HoldsWhileItWaitsForItsTurn) {
   EXPECT_EQ(apply(trader, AmendOrder{id, market, Price(97)}), "dead_man_switch_fired");
   EXPECT_EQ(apply(trader, make_order(-3, 97)), "dead_man_switch_fired");
   expect_no_fill();
+}
+
+TEST_F(DeadManSwitch, WithTheDefaultScopeLetsAStopFireWhileItWaitsForItsTurn) {
+  ASSERT_EQ(apply(trader, make_stop(-10, 99)), "ok");
+  arm_other_switches();
+  ASSERT_EQ(apply(trader, SetDeadManSwitch{market, 101}), "ok");
+  advance_block(200);
+  set_price(99);
+  advance_block();
+  EXPECT_EQ(get_position(trader), 0);
 }
 
 TEST_F(DeadManSwitch, LateRenewalSavesNoOrder) {

@@ -109,6 +109,7 @@ void Exchange::begin_block(uint64_t height, uint64_t time_ms, const CascadeLimit
   state_->time_ms = time_ms;
   ++state_->block_count;
   state_->budget = {limits};
+  state_->new_orders.clear();
   for (Market& market : state_->markets) update_mark_trust(*state_, market);
   expire_rankings(*state_);
   state_->events.clear();

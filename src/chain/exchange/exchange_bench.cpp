@@ -225,6 +225,34 @@ void measure_large_book(benchmark::State& state) {
 }
 BENCHMARK(measure_large_book)->ArgName("accounts")->Arg(2'000)->Arg(40'000)->Arg(400'000)->Iterations(1);
 
+// A block without actions in 120 markets, each of whose impact prices needs `orders` bids of 1,000 accounts.
+void measure_premiums(benchmark::State& state) {
+  constexpr MarketId market_count = 120;
+  constexpr AccountIndex account_count = 1'000;
+  TestVenue venue;
+  for (AccountIndex account = 0; account < account_count; ++account) venue.add_account(to_usd(1'000'000));
+  for (MarketId market = 0; market < market_count; ++market) {
+    protocol::MarketParameters parameters = make_test_market(fmt::format("M{}", market));
+    parameters.impact_notional = to_usd(100 * std::max<int64_t>(state.range(0), 1));
+    venue.add_market(parameters, 100);
+    for (int64_t index = 0; index < state.range(0); ++index) venue.place(index % account_count, 1, 101, market);
+  }
+  venue.advance_block();
+  while (state.KeepRunning()) {
+    for (MarketId market = 0; market < market_count; ++market) venue.set_price(100, market);
+    state.SetIterationTime(measure_seconds([&] { venue.advance_block(); }));
+  }
+}
+BENCHMARK(measure_premiums)
+    ->ArgName("orders")
+    ->Arg(0)
+    ->Arg(5)
+    ->Arg(100)
+    ->Arg(4'096)
+    ->Iterations(200)
+    ->UseManualTime()
+    ->Unit(benchmark::kMicrosecond);
+
 void measure_cancel_all(benchmark::State& state) {
   while (state.KeepRunning()) {
     TestVenue venue;

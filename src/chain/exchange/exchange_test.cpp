@@ -48,6 +48,7 @@ class Funding : public VenueTest {
     const AccountIndex maker = add_account(to_usd(1'000'000));
     advance_block(funding_interval_ms);
     set_price(10'000);
+    advance_block(0);
     trade(trader, maker, 10, 10'000);
     place(maker, 20, 10'100);
     for (uint64_t elapsed_ms = 5'000; elapsed_ms <= live_ms; elapsed_ms += 5'000) {
@@ -74,7 +75,7 @@ TEST_F(Rules, LiquidationFeeIsAtMostOnePercent) {
   const AccountIndex trader = add_account(to_usd(100));
   const AccountIndex maker = add_account(to_usd(10'000));
   trade(trader, maker, 10, 100);
-  EXPECT_EQ(get_view(trader).positions.at(0).liquidation_price, Price(95));
+  EXPECT_EQ(get_view(trader).positions.at(0).liquidation_price, Price(94));
   place(maker, 10, 91);
   set_price(92);
   EXPECT_THAT(finish_block<LiquidationEvent>(), testing::ElementsAre(LiquidationEvent{{}, to_usd(20), to_usd(46)}));

@@ -1,13 +1,12 @@
-// Samples each market's premium and advances its funding index every hour. Accounts settle lazily, at their next fill.
+// Integrates each market's premium over time, and turns it into a funding payment every hour. Accounts settle lazily,
+// at their next fill.
 #pragma once
 
 #include "exchange/state.hpp"
 
 namespace tuvalo::exchange {
 
-inline constexpr uint64_t funding_sample_interval_ms = 5'000;
-inline constexpr int64_t funding_samples_per_interval = protocol::funding_interval_ms / funding_sample_interval_ms;
-
+// Call it once per block, after the block's actions. It weights the premium by the time since the previous block.
 void update_funding(State& state);
 
 }  // namespace tuvalo::exchange

@@ -61,6 +61,7 @@ inline constexpr int64_t guaranteed_match_steps_per_order = 1;
 inline constexpr int64_t liquidation_match_steps_per_block = 4'096;
 inline constexpr int64_t triggers_per_block = 4'096;
 inline constexpr int64_t triggers_per_turn = 64;
+inline constexpr int64_t trigger_retries_per_block = 1'024;
 inline constexpr int64_t trigger_steps_per_block = 8'192;
 inline constexpr int64_t bulk_cancels_per_block = 8'192;
 inline constexpr int64_t guaranteed_cancels_per_action = 4;
@@ -76,7 +77,10 @@ inline constexpr int64_t liquidation_work_per_block = 30'000;
 inline constexpr int64_t positions_per_work_unit = 8;
 inline constexpr size_t holders_per_ranking_batch = 16;
 inline constexpr uint64_t deleverage_ranking_lifetime_ms = 1'000;
-inline constexpr int max_impact_levels = 1'000;
-inline constexpr int max_impact_orders = 4'096;
+// The resting orders that a block visits to measure premiums: those of each market's own, then shared ones.
+inline constexpr int64_t impact_orders_per_market = 64;
+inline constexpr int64_t shared_impact_orders_per_block = 16'384;
+inline constexpr int64_t max_impact_orders = 4'096;       // In one market.
+inline constexpr uint64_t max_premium_weight_ms = 5'000;  // The rest of a longer gap between blocks is a halt.
 
 }  // namespace tuvalo::exchange

@@ -42,7 +42,8 @@ class GroupLiquidation {
       state_.emit(index_, protocol::LiquidationEvent{isolated_market_, saturate_money(margins.equity),
                                                      saturate_money(margins.maintenance)});
     }
-    const CancelFilter filter{.market = isolated_market_, .spares_due_isolated_triggers = !isolated_market_};
+    const CancelFilter filter{
+        .market = isolated_market_, .spares_protective = true, .spares_due_isolated_triggers = !isolated_market_};
     BlockBudget& budget = state_.budget;
     budget.liquidation_work -=
         std::ssize(positions_) + cancel_orders(state_, index_, filter, CancelReason::liquidation);

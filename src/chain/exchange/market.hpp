@@ -75,13 +75,13 @@ struct Market {
 
   protocol::MarketStatus status;  // Its `oracle_price` is the last report, which `mark` follows.
   protocol::MarketParameters parameters;
-  Wide funding_index = 0;     // Cumulative funding per lot held long, in 10^-9 micro-USD.
-  int64_t funding_drift = 0;  // See get_review_level().
-  Wide premium_sum_ppb = 0;
-  int64_t premium_sample_count = 0;
-  int64_t insurance_drawn = 0;  // Net of this market's liquidation fees, never negative.
+  Wide funding_index = 0;           // Cumulative funding per lot held long, in 10^-9 micro-USD.
+  int64_t funding_drift = 0;        // See get_review_level().
+  Wide premium_integral = 0;        // Of the current hour, in ppb x ms.
+  int64_t premium_duration_ms = 0;  // The time that `premium_integral` covers.
+  int64_t insurance_drawn = 0;      // Net of this market's liquidation fees, never negative.
   TUVALO_FIELDS(status.oracle_price, status.oracle_time_ms, status.funding_rate_ppb, status.funding_time_ms, parameters,
-                funding_index, funding_drift, premium_sum_ppb, premium_sample_count, insurance_drawn)
+                funding_index, funding_drift, premium_integral, premium_duration_ms, insurance_drawn)
 
   // snapshot.cpp encodes these and `status.state`.
   BySide<DeleverageRanking> rankings;

@@ -107,8 +107,8 @@ void change_state(State& state, Market& market, MarketState market_state, Price 
   state.invalidate_valuations();
   if (!market.is_settled()) return;
   // Otherwise the unfinished hour would charge only the positions that happen to close last.
-  market.premium_sum_ppb = 0;
-  market.premium_sample_count = 0;
+  market.premium_integral = 0;
+  market.premium_duration_ms = 0;
 }
 
 void close_settled_markets(State& state) {

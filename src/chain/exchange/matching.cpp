@@ -115,7 +115,8 @@ bool take_step(Taker& taker) {
 bool has_enough_depth(State& state, const Market& market, Taker& taker) {
   const int64_t step_limit = taker.steps_left;
   int64_t depth = 0;
-  visit_open_orders(state, market.id, get_opposite(taker.side), taker.limit_price, [&](const Order& order) {
+  visit_open_orders(state, market.id, get_opposite(taker.side), taker.limit_price, [&](OrderIndex index) {
+    const Order& order = state.books[index];
     if (!take_step(taker)) return false;
     if (order.account != taker.account) depth += order.size;
     return depth < taker.remaining_size;
@@ -130,7 +131,8 @@ bool simulate_match(State& state, const Market& market, Taker& taker) {
   Ledger taker_ledger = copy_ledger(state, taker.account, market.id);
   MakerSimulator makers(state, market);
   Wide open_interest = market.open_interest;
-  visit_open_orders(state, market.id, get_opposite(taker.side), taker.limit_price, [&](const Order& order) {
+  visit_open_orders(state, market.id, get_opposite(taker.side), taker.limit_price, [&](OrderIndex index) {
+    const Order& order = state.books[index];
     if (!take_step(taker)) return false;
     Ledger& maker_ledger = order.account == taker.account ? taker_ledger : makers.get_ledger(order.account);
     const auto trade = plan_trade(state, market, order, maker_ledger, taker, taker_ledger, open_interest);

@@ -11,6 +11,15 @@ inline void add_resting_order(State& state, Account& account, Position& position
   if (!order.reduce_only) add_open_size(state.markets[order.market], position, order.side, order.size, account.cross);
 }
 
+inline void mark_new_order(State& state, OrderIndex index) {
+  if (index >= state.new_orders.size()) state.new_orders.resize(size_t{2} * index + 1);
+  state.new_orders[index] = true;
+}
+
+inline bool is_new_order(const State& state, OrderIndex index) {
+  return index < state.new_orders.size() && state.new_orders[index];
+}
+
 // Removes the order without an event and releases its margin.
 inline void remove_resting_order(State& state, OrderIndex index) {
   const Order& order = state.books[index];
@@ -36,7 +45,15 @@ Side get_trigger_direction(const protocol::PlaceOrder& order);
 inline bool is_trigger_due(const protocol::PlaceOrder& order, int64_t mark) {
   return get_sign(get_trigger_direction(order)) * (mark - order.trigger_price.value) >= 0;
 }
+// The phase of `order` before it fires.
+TriggerPhase get_waiting_phase(const Account& account, const protocol::PlaceOrder& order);
+// Requires that the order exists and is not cancelled.
+void set_trigger_phase(State& state, OrderKey key, TriggerPhase phase);
+// Arms the dormant orders of `account` that can close a position now.
+void arm_trigger_orders(State& state, AccountIndex account);
 void add_trigger_order(State& state, AccountIndex account, const TriggerOrder& trigger);
+// Adds `trigger` behind the other fired orders.
+void queue_fired_trigger(State& state, AccountIndex account, TriggerOrder trigger);
 // Requires that the order exists.
 TriggerOrder remove_trigger_order(State& state, OrderKey key);
 // An order that was cancelled earlier keeps its reason.

@@ -24,6 +24,7 @@ struct Entry {
   Taker taker;
   TimeInForce time_in_force;
   bool is_crossing;
+  bool is_market_order;
 
   // Not an aggregate, because GCC would clear it and then copy a temporary Taker into it, which stalls on every field.
   Entry(State& state, AccountIndex index, const PlaceOrder& order);
@@ -44,8 +45,9 @@ Entry::Entry(State& state, AccountIndex index, const PlaceOrder& order)
     : market(state.markets[order.market]),
       account(state.accounts[index]),
       position(account.positions.find_or_add(order.market)),
-      time_in_force(order.time_in_force) {
-  if (order.type == OrderType::market && time_in_force != TimeInForce::fok) time_in_force = TimeInForce::ioc;
+      time_in_force(order.time_in_force),
+      is_market_order(order.type == OrderType::market) {
+  if (is_market_order && time_in_force != TimeInForce::fok) time_in_force = TimeInForce::ioc;
   const int64_t price = compute_limit_price(market, order);
   taker.account = index;
   taker.client_order_id.emplace(order.client_order_id);
@@ -66,16 +68,35 @@ bool is_closing(const Entry& entry, int64_t replaced_size) {
   return lots <= entry.position.get_closable_lots(taker.side);
 }
 
+// The prices at which an order's value is checked at entry.
+struct EntryPrices {
+  int64_t for_min_notional = 0;
+  int64_t for_margin = 0;
+};
+
+// A market order never rests, so the check of each fill covers its slippage. At entry it passes whatever a limit order
+// that trades at once could pass.
+EntryPrices get_entry_prices(State& state, const Entry& entry) {
+  const Taker& taker = entry.taker;
+  if (!entry.is_market_order) return {taker.limit_price, taker.limit_price};
+  const int64_t mark = entry.market.get_mark();
+  const OrderIndex index = find_open_match(state, entry.market.id, get_opposite(taker.side), taker.limit_price);
+  const int64_t best = index == no_index ? mark : state.books[index].price;
+  return {std::max(mark, best), taker.side == Side::buy ? best : std::min(mark, best)};
+}
+
 // `replaced_size` is the open size that a modify gives back. Requires the order's notional to be within `max_notional`.
-TradingResult check_margin(const State& state, const Entry& entry, int64_t replaced_size) {
-  const auto& [market, account, position, taker, time_in_force, is_crossing] = entry;
+TradingResult check_margin(State& state, const Entry& entry, int64_t replaced_size) {
+  const auto& [market, account, position, taker, time_in_force, is_crossing, is_market_order] = entry;
   // An order that can only close needs no margin at entry: each of its fills is checked.
   if (is_closing(entry, replaced_size)) return {};
   if (taker.reduce_only) return refuse(TradingRefusal::reduce_only_would_increase);
 
   const int64_t open_size = position.open_size[taker.side] - replaced_size + taker.remaining_size;
-  const int64_t notional = taker.limit_price * market.parameters.tick_lot_value * taker.remaining_size;
-  if (notional < market.parameters.min_notional.value) return refuse(TradingRefusal::below_min_notional);
+  const EntryPrices prices = get_entry_prices(state, entry);
+  if (market.get_notional(prices.for_min_notional, taker.remaining_size) < market.parameters.min_notional.value)
+    return refuse(TradingRefusal::below_min_notional);
+  const Wide notional = market.get_notional(prices.for_margin, taker.remaining_size);
   const int64_t old_exposure = position.get_exposure();
   const int64_t signed_size = get_sign(taker.side) * position.size;
   const int64_t other_open_size =
@@ -85,7 +106,7 @@ TradingResult check_margin(const State& state, const Entry& entry, int64_t repla
     return refuse(TradingRefusal::overflow);
 
   const int64_t loss_per_lot =
-      get_sign(taker.side) * (taker.limit_price * market.parameters.tick_lot_value - market.lot_value);
+      get_sign(taker.side) * (prices.for_margin * market.parameters.tick_lot_value - market.lot_value);
   const Wide loss = multiply(std::max<int64_t>(loss_per_lot, 0), taker.remaining_size);
   const Margins& cross = get_cross_margins(state, account);
   const Wide required = cross.initial +
@@ -119,38 +140,97 @@ TradingResult check_matching(const State& state, const Entry& entry) {
   return must_wait ? refuse(TradingRefusal::liquidation_pending) : TradingResult();
 }
 
+TradingResult check_book_entry(const State& state, Account& account) {
+  const uint32_t order_count = account.resting_order_count;
+  if (order_count >= max_resting_orders_per_account) return refuse(TradingRefusal::too_many_orders);
+  return check_table_entry(state, account, order_count, state.books.get_order_count(), shared_resting_orders);
+}
+
 TradingResult check_new_entry(State& state, const Entry& entry) {
-  if (can_rest(entry.time_in_force)) {
-    const uint32_t order_count = entry.account.resting_order_count;
-    if (order_count >= max_resting_orders_per_account) return refuse(TradingRefusal::too_many_orders);
-    TUVALO_TRY(
-        check_table_entry(state, entry.account, order_count, state.books.get_order_count(), shared_resting_orders));
-  }
+  if (can_rest(entry.time_in_force)) TUVALO_TRY(check_book_entry(state, entry.account));
   return check_entry(state, entry, 0);
+}
+
+// Lowers the entry's remaining size by what trades. Returns why the remainder must not rest.
+std::optional<CancelReason> match_entry(State& state, Entry& entry) {
+  if (!entry.is_crossing) return std::nullopt;
+  // A copy, so that the entry of an order that only rests never needs an address.
+  Taker matched = entry.taker;
+  const std::optional<CancelReason> reason = match(state, entry.market, matched);
+  charge_steps(state, entry.account, entry.taker.steps_left - matched.steps_left, StepKind::match);
+  entry.taker.remaining_size = matched.remaining_size;
+  return reason;
+}
+
+void cancel_remainder(State& state, const Entry& entry, CancelReason reason) {
+  const Taker& taker = entry.taker;
+  state.emit(taker.account, protocol::OrderCancelledEvent{*taker.client_order_id, entry.market.id, reason,
+                                                          Size(taker.remaining_size)});
+}
+
+void rest_remainder(State& state, const Entry& entry, int64_t filled_size) {
+  const Taker& taker = entry.taker;
+  add_resting_order(state, entry.account, entry.position,
+                    {*taker.client_order_id, taker.limit_price, taker.remaining_size, filled_size, taker.account,
+                     entry.market.id, taker.side, entry.time_in_force == TimeInForce::post_only, taker.reduce_only});
+  mark_new_order(state, entry.position.get_order_list(taker.reduce_only).first);
 }
 
 // `filled_size` is what the order traded before a modify.
 void execute_entry(State& state, Entry& entry, int64_t filled_size) {
-  Taker& taker = entry.taker;
-  const int64_t size = taker.remaining_size;
-  const auto cancel_remainder = [&](CancelReason reason) {
-    state.emit(taker.account, protocol::OrderCancelledEvent{*taker.client_order_id, entry.market.id, reason,
-                                                            Size(taker.remaining_size)});
-  };
-  if (entry.is_crossing) {
-    // A copy, so that the entry of an order that only rests never needs an address.
-    Taker matched = taker;
-    const std::optional<CancelReason> reason = match(state, entry.market, matched);
-    charge_steps(state, entry.account, taker.steps_left - matched.steps_left, StepKind::match);
-    taker.remaining_size = matched.remaining_size;
-    if (reason) return cancel_remainder(*reason);
-    if (taker.remaining_size == 0) return;
+  const int64_t size = entry.taker.remaining_size;
+  if (const std::optional<CancelReason> reason = match_entry(state, entry))
+    return cancel_remainder(state, entry, *reason);
+  if (entry.taker.remaining_size == 0) return;
+  if (!can_rest(entry.time_in_force)) return cancel_remainder(state, entry, CancelReason::immediate_or_cancel);
+  rest_remainder(state, entry, clamp_to(Wide{filled_size} + size - entry.taker.remaining_size, 0, INT64_MAX));
+}
+
+// Whether the order has a condition under which it would not trade although the book has a match.
+bool may_decline_match(const PlaceOrder& order) {
+  return order.time_in_force == TimeInForce::fok || order.time_in_force == TimeInForce::post_only;
+}
+
+// One attempt of a fired order to close a position. Requires a market that matches.
+void execute_protective_order(State& state, AccountIndex account, TriggerOrder trigger) {
+  const Market& market = state.markets[trigger.order.market];
+  PlaceOrder order = trigger.order;
+  const int64_t sign = get_sign(order.side);
+  order.price = Price(sign * std::min(sign * order.price.value, sign * market.band_limit[order.side]));
+  // Only a trigger order from an earlier protocol version has such a condition.
+  if (may_decline_match(order)) order.time_in_force = TimeInForce::gtc;
+  Entry entry(state, account, order);
+  const std::optional<CancelReason> reason = match_entry(state, entry);
+  const int64_t remaining_size = entry.taker.remaining_size;
+  if (remaining_size == 0) return;
+  if (reason == CancelReason::reduce_only) return cancel_remainder(state, entry, *reason);
+
+  trigger.filled_size += order.size.value - remaining_size;
+  trigger.order.size = Size(remaining_size);
+  if (!reason && !entry.is_market_order && order.price == trigger.order.price) {
+    if (!can_rest(entry.time_in_force)) return cancel_remainder(state, entry, CancelReason::immediate_or_cancel);
+    if (market.get_notional(order.price.value, remaining_size) <= max_notional &&
+        check_book_entry(state, entry.account))
+      return rest_remainder(state, entry, trigger.filled_size);
   }
-  if (!can_rest(entry.time_in_force)) return cancel_remainder(CancelReason::immediate_or_cancel);
-  add_resting_order(state, entry.account, entry.position,
-                    {*taker.client_order_id, taker.limit_price, taker.remaining_size,
-                     clamp_to(Wide{filled_size} + size - taker.remaining_size, 0, INT64_MAX), taker.account,
-                     entry.market.id, taker.side, entry.time_in_force == TimeInForce::post_only, taker.reduce_only});
+  queue_fired_trigger(state, account, trigger);
+}
+
+// Enters a fired order that is not reduce-only. Returns false, with no effect, if it must close the position as a
+// protective order instead: it is a market order that can do no more, or it would be refused.
+bool execute_plain_trigger(State& state, AccountIndex account, const PlaceOrder& order) {
+  Entry entry(state, account, order);
+  const int64_t closable_lots = may_decline_match(order) ? 0 : entry.position.get_closable_lots(order.side);
+  if (entry.is_market_order && order.size.value <= closable_lots) return false;
+  if (const TradingResult result = check_new_entry(state, entry)) {
+    execute_entry(state, entry, 0);
+  } else if (closable_lots > 0) {
+    return false;
+  } else {
+    state.emit(account, protocol::OrderCancelledEvent{order.client_order_id, order.market,
+                                                      CancelReason::trigger_refused, order.size, result.error()});
+  }
+  return true;
 }
 
 // If so, the sender cannot have seen a mark at which the order would wait, and its trigger price is a mistake.
@@ -164,6 +244,7 @@ bool was_due_at_every_recent_mark(const Market& market, const PlaceOrder& order)
 [[gnu::noinline]] TradingResult place_trigger_order(State& state, AccountIndex account, const PlaceOrder& order) {
   const Market& market = state.markets[order.market];
   Account& owner = state.accounts[account];
+  if (order.reduce_only && may_decline_match(order)) return refuse(TradingRefusal::invalid_order_type);
   if (owner.trigger_count >= max_triggers_per_account || owner.cancelled_trigger_count > max_triggers_per_account) {
     return refuse(TradingRefusal::too_many_orders);
   }
@@ -174,7 +255,7 @@ bool was_due_at_every_recent_mark(const Market& market, const PlaceOrder& order)
   if ((!order.reduce_only || position.size == 0) && get_cross_margins(state, owner).equity <= 0) {
     return refuse(TradingRefusal::insufficient_margin);
   }
-  add_trigger_order(state, account, {order, state.trigger_sequence++});
+  add_trigger_order(state, account, {order, state.trigger_sequence++, get_waiting_phase(owner, order)});
   state.emit(account, protocol::OrderAcceptedEvent{order});
   return {};
 }
@@ -263,7 +344,9 @@ TradingResult check_order_fields(const State& state, const PlaceOrder& order) {
   if (owner.blocked_id_count > 0 && state.blocked_ids.contains(key)) {
     return refuse(TradingRefusal::cancelled_before_arrival);
   }
-  TUVALO_TRY(check_switches(state, account, action.market));
+  const bool is_protective = action.trigger != TriggerType::none && action.reduce_only &&
+                             get_waiting_phase(owner, action) == TriggerPhase::armed;
+  TUVALO_TRY(check_switches(state, account, action.market, is_protective));
   TUVALO_TRY(action.trigger == TriggerType::none ? place_plain_order(state, account, action)
                                                  : place_trigger_order(state, account, action));
   add_used_id(state, owner, action.client_order_id);
@@ -352,23 +435,19 @@ void expire_blocked_ids(State& state) {
 }
 
 void fire_trigger(State& state, OrderKey key) {
-  if (state.accounts[key.account].cancelled_trigger_count > 0) {
-    if (const auto reason = state.triggers.at(key).cancel_reason) return cancel_trigger_order(state, key, *reason);
-  }
-  if (has_expired_switch(state, key.account, state.triggers.at(key).order.market))
+  if (const TriggerOrder& stored = state.triggers.at(key);
+      stored.cancel_reason || has_expired_switch(state, key.account, stored.order.market, stored.is_protective()))
     return cancel_trigger_order(state, key, CancelReason::dead_man_switch);
-  PlaceOrder order = remove_trigger_order(state, key).order;
+  TriggerOrder trigger = remove_trigger_order(state, key);
+  PlaceOrder& order = trigger.order;
   if (closes_whole_position(order)) {
     order.size = Size(state.accounts[key.account].positions.find_or_add(order.market).get_closable_lots(order.side));
   }
-  state.emit(key.account, protocol::OrderTriggeredEvent{order.client_order_id, order.market});
-  Entry entry(state, key.account, order);
-  if (const TradingResult result = check_new_entry(state, entry)) {
-    execute_entry(state, entry, 0);
-  } else {
-    state.emit(key.account, protocol::OrderCancelledEvent{order.client_order_id, order.market,
-                                                          CancelReason::trigger_refused, order.size, result.error()});
-  }
+  if (trigger.phase != TriggerPhase::fired)
+    state.emit(key.account, protocol::OrderTriggeredEvent{order.client_order_id, order.market});
+  if (!order.reduce_only && execute_plain_trigger(state, key.account, order)) return;
+  order.reduce_only = true;
+  execute_protective_order(state, key.account, trigger);
 }
 
 PlaceOrder describe_order(const Order& order) {

@@ -18,7 +18,8 @@ namespace tuvalo::exchange {
 [[nodiscard]] TradingResult apply_action(State& state, AccountIndex account, const protocol::CancelAll& action);
 
 void expire_blocked_ids(State& state);
-// Removes a trigger order and enters it as a plain order. One that was cancelled only gets its event.
+// Enters a trigger order that is armed or has fired. One that was cancelled only gets its event. An order that closes a
+// position is never refused: what it can neither trade nor rest waits in `State::fired_triggers`.
 void fire_trigger(State& state, OrderKey key);
 
 // The order as its owner would place it now.

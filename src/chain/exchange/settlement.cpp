@@ -1,6 +1,7 @@
 #include "exchange/settlement.hpp"
 
 #include "exchange/bulk_cancel.hpp"
+#include "exchange/open_orders.hpp"
 
 namespace tuvalo::exchange {
 namespace {
@@ -22,8 +23,8 @@ void settle_funding(State& state, const Market& market, const TradeParty& party)
   state.emit_amount(party.account, protocol::FundingEvent{market.id}, -payment);
 }
 
-// Returns true if the position closed or reversed.
-bool store_position(Market& market, AccountIndex account, Account& owner, const Position& after) {
+// Returns the previous size.
+int64_t store_position(Market& market, AccountIndex account, Account& owner, const Position& after) {
   Position& position = *owner.positions.find(market.id);
   const bool has_ended = position.size != 0 && multiply(position.size, after.size) <= 0;
   if (has_ended) {
@@ -39,16 +40,15 @@ bool store_position(Market& market, AccountIndex account, Account& owner, const 
     ++owner.open_position_count;
   }
   market.open_interest += after.get_closable_lots(Side::sell) - position.get_closable_lots(Side::sell);
-  position.size = after.size;
   position.cost = after.cost;
   position.funding_index = after.funding_index;
   if (position.is_isolated()) owner.set_isolated_margin(position, after.isolated_margin);
   position.open_size = after.open_size;
-  return has_ended;
+  return std::exchange(position.size, after.size);
 }
 
-// Returns true if the position closed or reversed.
-bool settle_fill(State& state, Market& market, const TradeParty& party) {
+// Returns the position's previous size.
+int64_t settle_fill(State& state, Market& market, const TradeParty& party) {
   const FillTerms& terms = party.outcome.terms;
   const Ledger& after = party.outcome.ledger;
   Account& account = state.accounts[party.account];
@@ -86,9 +86,16 @@ void write_off_deficit(State& state, Market& market, AccountIndex index) {
   state.emit_amount(index, protocol::WriteOffEvent{}, deficit);
 }
 
-void finish_position(State& state, Market& market, AccountIndex account) {
-  cancel_orders(state, account, {.market = market.id, .only_reduce_only = true}, CancelReason::reduce_only);
-  write_off_deficit(state, market, account);
+// Handles the end of the position of `old_size`, and the start of one on the side of the fill.
+void finish_fill(State& state, Market& market, const TradeParty& party, int64_t old_size) {
+  const int64_t size = party.outcome.ledger.position.size;
+  if (multiply(old_size, size) > 0) return;
+  if (old_size != 0) {
+    cancel_orders(state, party.account, {.market = market.id, .reduce_only_side = party.outcome.terms.side},
+                  CancelReason::reduce_only);
+    write_off_deficit(state, market, party.account);
+  }
+  if (size != 0) arm_trigger_orders(state, party.account);
 }
 
 }  // namespace
@@ -96,10 +103,10 @@ void finish_position(State& state, Market& market, AccountIndex account) {
 void settle_trade(State& state, Market& market, const TradeParty& maker, const TradeParty& taker) {
   settle_funding(state, market, maker);
   settle_funding(state, market, taker);
-  const bool has_maker_ended = settle_fill(state, market, maker);
-  const bool has_taker_ended = settle_fill(state, market, taker);
-  if (has_maker_ended) finish_position(state, market, maker.account);
-  if (has_taker_ended) finish_position(state, market, taker.account);
+  const int64_t old_maker_size = settle_fill(state, market, maker);
+  const int64_t old_taker_size = settle_fill(state, market, taker);
+  finish_fill(state, market, maker, old_maker_size);
+  finish_fill(state, market, taker, old_taker_size);
 }
 
 }  // namespace tuvalo::exchange

@@ -3,7 +3,6 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 
 #include "exchange/bulk_cancel.hpp"
-#include "exchange/funding.hpp"
 #include "exchange/migration.hpp"
 #include "exchange/open_orders.hpp"
 #include "exchange/order_entry.hpp"
@@ -17,6 +16,7 @@ constexpr uint16_t format_version = 4;
 // No reachable amount comes near these, and no computation on amounts within them overflows.
 constexpr Wide max_stored_money = Wide{1} << 90;
 constexpr Wide max_funding_index = Wide{1} << 100;
+constexpr Wide max_premium_integral = Wide{1} << 100;
 constexpr Wide max_due_funding = Wide{1} << 80;
 constexpr Wide max_exact_funding = Wide{1} << 120;
 
@@ -100,8 +100,8 @@ void encode_book_side(Encoder& encoder, const State& state, MarketId market, Sid
 }
 
 void encode_deferred_work(Encoder& encoder, const State& state, const auto& flush_if_large) {
-  encoder.write(state.fired_switch_heights, state.next_removal_account, state.interrupted_liquidation,
-                state.ranking_equities, state.inherited_bankruptcies, state.move, state.move.closing_queue);
+  encoder.write(state.fired_switches, state.next_removal_account, state.interrupted_liquidation, state.ranking_equities,
+                state.inherited_bankruptcies, state.move, state.move.closing_queue);
   encode_list_orders(encoder, state);
   for (const auto& [account, lists] : state.cancelled_orders) {
     flush_if_large();
@@ -114,7 +114,8 @@ void encode_deferred_work(Encoder& encoder, const State& state, const auto& flus
     }
   }
   encoder.write(false);
-  for (const auto& [key, trigger] : state.triggers) encoder.write(trigger.cancel_reason);
+  for (const auto& [key, trigger] : state.triggers)
+    encoder.write(trigger.phase, trigger.filled_size, trigger.cancel_reason);
 }
 
 void encode_account(Encoder& encoder, const Account& account) {
@@ -135,15 +136,14 @@ class StateDecoder {
     decoder_.read(format_);
     check(is_within(format_, migrated_format_version, format_version),
           "the exchange state has an unknown format version");
-    decoder_.read(state_.height, state_.time_ms, state_.funding_sample_time_ms, state_.trigger_sequence);
+    decoder_.read(state_.height, state_.time_ms, state_.premium_time_ms, state_.trigger_sequence);
     if (is_old_format()) {
       decoder_.read<uint32_t>();  // For how many blocks liquidations had waited.
     } else {
       decoder_.read(state_.is_review_behind);
     }
     decoder_.read(state_.treasury);
-    check(state_.funding_sample_time_ms <= state_.time_ms && is_treasury_valid(),
-          "the treasury or a time is out of range");
+    check(state_.premium_time_ms <= state_.time_ms && is_treasury_valid(), "the treasury or a time is out of range");
     repeat([&] { decode_market(); });
     repeat([&] { decode_account(); });
     for (const Market& market : state_.markets) {
@@ -188,7 +188,7 @@ class StateDecoder {
   void decode_market() {
     auto market = decoder_.read<Market>();
     if (is_old_format()) {
-      decode_old_market_fields(decoder_, market);
+      decode_old_market_fields(decoder_, state_.time_ms, market);
     } else {
       for (DeleverageRanking& ranking : market.rankings.values) decode_ranking(ranking);
       decoder_.read(market.status.state, market.recent_marks, market.daily_marks, market.has_kept_mark,
@@ -205,8 +205,8 @@ class StateDecoder {
         (market.get_report() == 0) == (market.get_mark() == 0) && is_within(market.due_funding, max_due_funding) &&
         is_within(market.move_funding, max_due_funding) && market.status.oracle_time_ms <= state_.time_ms &&
         is_within(market.funding_index, max_funding_index) && is_within(market.funding_drift, 0, max_money) &&
-        is_within(market.premium_sum_ppb, max_stored_money) &&
-        is_within(market.premium_sample_count, 0, funding_samples_per_interval) &&
+        is_within(market.premium_integral, max_premium_integral) &&
+        is_within(market.premium_duration_ms, 0, protocol::funding_interval_ms) &&
         is_within(market.insurance_drawn, 0, market.parameters.insurance_budget.value);
     if (check(is_valid, "a market is invalid")) state_.add_market(std::move(market));
     net_sizes_.push_back(0);
@@ -293,11 +293,17 @@ class StateDecoder {
     }
   }
 
+  template <class Switch>
+  void decode_switches(absl::btree_map<DeadManKey, Switch>& switches) {
+    if (is_old_format()) return decode_old_switches(decoder_, switches);
+    decoder_.read(switches);
+  }
+
   void decode_dead_man_switches() {
-    decoder_.read(state_.dead_man_deadlines_ms);
-    for (const auto& [key, deadline_ms] : state_.dead_man_deadlines_ms) {
+    decode_switches(state_.armed_switches);
+    for (const auto& [key, armed] : state_.armed_switches) {
       check(has_account(key.first) && (!key.second || has_market(*key.second)), "a dead-man switch is invalid");
-      state_.dead_man_queue.emplace(deadline_ms, key);
+      state_.dead_man_queue.emplace(armed.deadline_ms, key);
     }
   }
 
@@ -321,8 +327,8 @@ class StateDecoder {
   }
 
   void decode_deferred_work() {
-    decoder_.read(state_.fired_switch_heights, state_.next_removal_account, state_.interrupted_liquidation,
-                  state_.ranking_equities);
+    decode_switches(state_.fired_switches);
+    decoder_.read(state_.next_removal_account, state_.interrupted_liquidation, state_.ranking_equities);
     if (!is_old_format()) decode_mark_move();
     check(!state_.interrupted_liquidation || has_account(*state_.interrupted_liquidation),
           "the interrupted liquidation names an unknown account");
@@ -330,11 +336,26 @@ class StateDecoder {
       decode_list_order(account, position, list);
     });
     while (decoder_.read<bool>()) decode_cancelled_list();
-    for (auto& [key, trigger] : state_.triggers) {
-      if (const auto reason = decoder_.read<std::optional<CancelReason>>()) {
-        mark_trigger_cancelled(state_, key.account, trigger, *reason);
-      }
-    }
+    std::vector<OrderKey> keys;
+    for (const auto& [key, trigger] : state_.triggers) keys.push_back(key);
+    for (const OrderKey& key : keys) decode_trigger_progress(key);
+  }
+
+  void decode_trigger_progress(const OrderKey& key) {
+    const protocol::PlaceOrder order = state_.triggers.at(key).order;
+    const TriggerPhase waiting_phase = get_waiting_phase(state_.accounts[key.account], order);
+    TriggerPhase phase = waiting_phase;
+    int64_t filled_size = 0;
+    if (!is_old_format()) decoder_.read(phase, filled_size);
+    const auto cancel_reason = decoder_.read<std::optional<CancelReason>>();
+    const bool may_have_fired = waiting_phase == TriggerPhase::armed && order.reduce_only && order.size.value > 0;
+    const bool is_phase_valid =
+        cancel_reason || (phase == TriggerPhase::fired ? may_have_fired : phase == waiting_phase);
+    if (!check(is_phase_valid && is_within(filled_size, 0, max_size), "a trigger order's phase is invalid")) return;
+    if (phase != TriggerPhase::armed) set_trigger_phase(state_, key, phase);
+    TriggerOrder& trigger = state_.triggers.at(key);
+    trigger.filled_size = filled_size;
+    if (cancel_reason) mark_trigger_cancelled(state_, key.account, trigger, *cancel_reason);
   }
 
   void decode_mark_move() {
@@ -422,7 +443,7 @@ void encode_state(const State& state, const std::function<void(ByteView)>& on_pa
     on_part(bytes);
     bytes.clear();
   };
-  encoder.write(format_version, state.height, state.time_ms, state.funding_sample_time_ms, state.trigger_sequence,
+  encoder.write(format_version, state.height, state.time_ms, state.premium_time_ms, state.trigger_sequence,
                 state.is_review_behind, state.treasury, static_cast<uint32_t>(state.markets.size()));
   for (const Market& market : state.markets) encode_market(encoder, market);
   encoder.write(state.accounts.get_count());
@@ -433,7 +454,7 @@ void encode_state(const State& state, const std::function<void(ByteView)>& on_pa
   for (const Market& market : state.markets) {
     for (const Side side : both_sides) encode_book_side(encoder, state, market.id, side, flush_if_large);
   }
-  encoder.write(state.triggers, state.dead_man_deadlines_ms, state.blocked_id_queue, state.review_queue);
+  encoder.write(state.triggers, state.armed_switches, state.blocked_id_queue, state.review_queue);
   encode_deferred_work(encoder, state, flush_if_large);
   on_part(bytes);
 }

@@ -18,12 +18,21 @@ using protocol::TradingRefusal;
 
 inline tl::unexpected<TradingRefusal> refuse(TradingRefusal refusal) { return tl::unexpected(refusal); }
 
+// A `dormant` order is reduce-only and has no position to close yet, so no mark fires it. A `fired` one is reduce-only
+// too, and tries in each block to trade its remaining size.
+TUVALO_NAMED_ENUM(TriggerPhase, armed, dormant, fired)
+
 struct TriggerOrder {
   protocol::PlaceOrder order;
   uint64_t sequence = 0;
   TUVALO_FIELDS(order, sequence)
 
+  // snapshot.cpp encodes these.
+  TriggerPhase phase = TriggerPhase::armed;
+  int64_t filled_size = 0;
   std::optional<CancelReason> cancel_reason{};  // Present while a cancelled order awaits removal.
+
+  bool is_protective() const { return order.reduce_only && phase != TriggerPhase::dormant && !cancel_reason; }
 };
 
 // Resting orders that were cancelled together and await removal.
@@ -34,7 +43,7 @@ struct CancelledList {
 using CancelledLists = boost::container::devector<CancelledList>;
 
 // One market's trigger orders for one direction of the mark (`Side::buy` is upward), in the order in which they fire:
-// by sign x trigger price, then by sequence.
+// by sign x trigger price, then by sequence. Orders that are not armed come last, under a price that no mark reaches.
 using TriggerIndex = absl::btree_map<std::pair<int64_t, uint64_t>, OrderKey>;
 
 struct BlockedId {
@@ -44,6 +53,18 @@ struct BlockedId {
 };
 
 using DeadManKey = std::pair<AccountIndex, std::optional<MarketId>>;
+
+struct ArmedSwitch {
+  uint64_t deadline_ms = 0;
+  protocol::DeadManScope scope = protocol::DeadManScope::except_protective;
+  TUVALO_FIELDS(deadline_ms, scope)
+};
+
+struct FiredSwitch {
+  uint64_t height = 0;
+  protocol::DeadManScope scope = protocol::DeadManScope::except_protective;
+  TUVALO_FIELDS(height, scope)
+};
 
 // Money that belongs to no account.
 struct Treasury {
@@ -102,7 +123,7 @@ struct MarkMove {
 struct State {
   uint64_t height = 0;
   uint64_t time_ms = 0;
-  uint64_t funding_sample_time_ms = 0;
+  uint64_t premium_time_ms = 0;  // Premiums are measured up to this time.
   uint64_t trigger_sequence = 0;
   bool is_review_behind = false;  // The previous block left accounts without safe levels.
   Treasury treasury;
@@ -110,10 +131,10 @@ struct State {
   Pool<Account> accounts;
   OrderBooks books;
   absl::btree_map<OrderKey, TriggerOrder> triggers;
-  absl::btree_map<DeadManKey, uint64_t> dead_man_deadlines_ms;
+  absl::btree_map<DeadManKey, ArmedSwitch> armed_switches;
   std::deque<BlockedId> blocked_id_queue;
   std::deque<AccountIndex> review_queue;  // Accounts whose review levels may be unsafe.
-  absl::btree_map<DeadManKey, uint64_t> fired_switch_heights;
+  absl::btree_map<DeadManKey, FiredSwitch> fired_switches;
   // Has an entry for each account with cancelled resting or trigger orders that await removal. Oldest list first.
   absl::btree_map<AccountIndex, CancelledLists> cancelled_orders;
   AccountIndex next_removal_account = 0;
@@ -125,6 +146,7 @@ struct State {
 
   // Derived from the above.
   std::vector<BySide<TriggerIndex>> trigger_indexes;
+  absl::btree_map<uint64_t, OrderKey> fired_triggers;  // By sequence.
   absl::btree_set<std::pair<uint64_t, DeadManKey>> dead_man_queue;
   boost::unordered_flat_map<OrderKey, uint64_t, OrderKeyHash> blocked_ids;  // With the height of the last cancel.
   RankedAccountSet<std::less<>> liquidation_queue;
@@ -134,6 +156,7 @@ struct State {
   uint32_t block_count = 1;
   BlockBudget budget;
   std::vector<AccountEvent> events;
+  std::vector<bool> new_orders;  // By OrderIndex: whether the order entered the book in this block. It grows on demand.
 
   void invalidate_valuations() { ++valuation_epoch; }
 

@@ -85,7 +85,9 @@ class StepSource {
                          draw_chance(20) ? target.size : other.size};
     }
     if (kind < 87) return CancelAll{scope, pick({CancelScope::all, CancelScope::resting, CancelScope::triggers})};
-    if (kind < 89) return SetDeadManSwitch{scope, pick<uint32_t>({0, 99, 100, 5'000})};
+    if (kind < 89)
+      return SetDeadManSwitch{scope, pick<uint32_t>({0, 99, 100, 5'000}),
+                              pick({DeadManScope::except_protective, DeadManScope::all})};
     if (kind < 92)
       return SetLeverage{draw_chance(90) ? market : market_count, pick<uint16_t>({0, 1, 3, 6, 10, 18, 65'535})};
     if (kind < 96) return SetMarginMode{market, pick({MarginMode::cross, MarginMode::isolated})};

@@ -7,9 +7,13 @@
 namespace tuvalo::exchange {
 namespace {
 
+bool can_fire(const State& state, const Market& market) {
+  return market.is_active(state.time_ms) && !market.is_matching_suspended(state.time_ms);
+}
+
 // Returns the number of orders fired, at most `max_count`.
 int64_t fire_market_triggers(State& state, const Market& market, int64_t max_count) {
-  if (!market.is_active(state.time_ms) || market.is_matching_suspended(state.time_ms)) return 0;
+  if (!can_fire(state, market)) return 0;
   int64_t count = 0;
   for (const Side direction : both_sides) {
     const TriggerIndex& index = state.trigger_indexes[market.id][direction];
@@ -19,6 +23,24 @@ int64_t fire_market_triggers(State& state, const Market& market, int64_t max_cou
     }
   }
   return count;
+}
+
+// Gives the fired orders that have a remainder another attempt, the one that has waited longest first. It leaves half
+// of the steps to the orders that become due.
+void retry_fired_triggers(State& state) {
+  auto& queue = state.fired_triggers;
+  const uint64_t end_sequence = state.trigger_sequence;
+  for (int64_t count = 0; count < trigger_retries_per_block && !queue.empty() && queue.begin()->first < end_sequence &&
+                          state.budget.trigger_steps > trigger_steps_per_block / 2;
+       ++count) {
+    const OrderKey key = queue.begin()->second;
+    const TriggerOrder& trigger = state.triggers.at(key);
+    if (trigger.cancel_reason || can_fire(state, state.markets[trigger.order.market])) {
+      fire_trigger(state, key);
+    } else {
+      queue_fired_trigger(state, key.account, remove_trigger_order(state, key));
+    }
+  }
 }
 
 // Whether `order` must wait for its mark, because it does more than reduce a position that is under water.
@@ -39,6 +61,7 @@ void fire_triggers(State& state) {
   state.budget.match_steps = order_match_steps_per_block;
   state.budget.fill_or_kill_steps = fill_or_kill_steps_per_block;
   state.budget.trigger_steps = trigger_steps_per_block;
+  retry_fired_triggers(state);
   int64_t triggers_left = triggers_per_block;
   for (size_t turn = state.height, idle_turns = 0; triggers_left > 0 && idle_turns < state.markets.size(); ++turn) {
     const int64_t count = fire_market_triggers(state, state.markets[turn % state.markets.size()],
@@ -52,9 +75,10 @@ void fire_account_triggers(State& state, AccountIndex account) {
   std::vector<OrderKey> keys;
   visit_trigger_orders(state, account, [&](const TriggerOrder& trigger) {
     const Market& market = state.markets[trigger.order.market];
-    if (!trigger.cancel_reason && market.is_active(state.time_ms) && is_trigger_due(trigger.order, market.get_mark())) {
+    const bool is_due = trigger.phase == TriggerPhase::fired ||
+                        (trigger.phase == TriggerPhase::armed && is_trigger_due(trigger.order, market.get_mark()));
+    if (!trigger.cancel_reason && market.is_active(state.time_ms) && is_due)
       keys.push_back({account, trigger.order.client_order_id});
-    }
   });
   // The orders get the step limit of any other trigger order, and the liquidations' budget pays for what they take.
   BlockBudget& budget = state.budget;

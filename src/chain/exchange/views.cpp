@@ -13,19 +13,37 @@ const Market& get_viewed_market(const State& state, MarketId id) {
   return market.at_report ? *market.at_report : market;
 }
 
-Price estimate_liquidation_price(const Market& market, const Position& position, const Margins& group) {
-  if (position.size == 0) return Price(0);
-  const int64_t sign = get_sign(position.get_side());
-  const int64_t rate_bps = market.find_tier(multiply(position.get_lots(), market.lot_value)).maintenance_bps;
-  const Wide slack_per_tick =
-      multiply(position.get_lots(), market.parameters.tick_lot_value) * (bps_scale - sign * rate_bps);
-  const Wide price =
-      market.get_mark() - sign * divide_down((group.equity - group.maintenance) * bps_scale, slack_per_tick);
-  return Price(price > 0 && price <= market.max_price ? static_cast<int64_t>(price) : 0);
+// What `position` adds to its group's equity less maintenance margin, at the time when the next mark is applied.
+Wide compute_slack_share(const State& state, const Position& position) {
+  const Market& market = get_viewed_market(state, position.market);
+  const Wide funding =
+      compute_exact_funding(market, position) + position.size * state.markets[position.market].due_funding;
+  return compute_unrealized_pnl(market, position) - divide_up(funding, ppb_scale) -
+         market.compute_maintenance_margin(position.get_lots()) + compute_settled_maintenance(market, position);
 }
 
-protocol::PositionView make_position_view(const Market& market, const Position& position, const Margins& cross) {
-  const Margins own = compute_position_margins(market, position);
+// `slack` is the group's equity less its maintenance margin. Maintenance rates never fall from tier to tier, so the
+// margin is the largest of the tiers' linear functions, and the group is under water as soon as it is below any of
+// them.
+Price compute_liquidation_price(const Market& market, const Position& position, Wide slack) {
+  if (position.size == 0 || market.is_settled()) return Price(0);
+  const int64_t sign = get_sign(position.get_side());
+  const Wide tick_value = multiply(position.get_lots(), market.parameters.tick_lot_value);
+  const Wide slack_at_zero =
+      slack + market.compute_maintenance_margin(position.get_lots()) - multiply(position.size, market.lot_value);
+  std::optional<Wide> signed_price;
+  for (const Tier& tier : market.tiers) {
+    const Wide last_safe =
+        divide_up(-slack_at_zero * bps_scale - tier.deduction, tick_value * (bps_scale - sign * tier.maintenance_bps));
+    signed_price = std::max(signed_price.value_or(last_safe - 1), last_safe - 1);
+  }
+  const Wide price = sign * *signed_price;
+  // A group that is under water at every mark gets the limit on the side of its profit.
+  if (sign > 0 ? price < 1 : price > market.max_price) return Price(0);
+  return Price(clamp_to(price, 1, market.max_price));
+}
+
+protocol::PositionView make_position_view(const Market& market, const Position& position, Wide slack) {
   return {position.market,
           Size(position.size),
           Money(std::abs(position.cost)),
@@ -33,8 +51,9 @@ protocol::PositionView make_position_view(const Market& market, const Position& 
           saturate_money(compute_unrealized_pnl(market, position)),
           saturate_money(compute_unsettled_funding(market, position)),
           saturate_money(market.compute_initial_margin(position.get_exposure(), position.leverage)),
-          saturate_money(own.maintenance),
-          estimate_liquidation_price(market, position, position.is_isolated() ? own : cross),
+          saturate_money(market.compute_initial_margin(position.get_lots(), position.leverage)),
+          saturate_money(market.compute_maintenance_margin(position.get_lots())),
+          compute_liquidation_price(market, position, slack),
           get_leverage(market, position),
           position.mode,
           saturate_money(position.isolated_margin)};
@@ -60,18 +79,24 @@ Wide compute_balance(const Account& account) {
 protocol::AccountView make_account_summary(const State& state, AccountIndex account) {
   const Account& owner = state.accounts[account];
   Margins cross{.equity = owner.cash};
-  for (const Position& position : owner.positions)
+  Wide cross_slack = owner.cash;
+  for (const Position& position : owner.positions) {
     cross = cross + compute_cross_share(get_viewed_market(state, position.market), position);
+    if (position.size != 0 && !position.is_isolated()) cross_slack += compute_slack_share(state, position);
+  }
   protocol::AccountView view{
       saturate_money(compute_balance(owner)),
       saturate_money(compute_equity(state, owner)),
       saturate_money(cross.equity),
       saturate_money(cross.initial),
       saturate_money(cross.maintenance),
-      saturate_money(state.treasury.bad_debt > 0 ? 0 : compute_withdrawal_limit(state, account).amount)};
+      saturate_money(state.treasury.bad_debt > 0 ? 0 : compute_withdrawal_limit(state, account).amount),
+      saturate_money(std::max<Wide>(cross.equity - cross.held - cross.initial, 0))};
   for (const Position& position : owner.positions) {
-    if (!position.is_unused())
-      view.positions.push_back(make_position_view(get_viewed_market(state, position.market), position, cross));
+    if (position.is_unused()) continue;
+    const Wide slack =
+        position.is_isolated() ? position.isolated_margin + compute_slack_share(state, position) : cross_slack;
+    view.positions.push_back(make_position_view(get_viewed_market(state, position.market), position, slack));
   }
   return view;
 }
@@ -86,7 +111,13 @@ std::vector<protocol::OpenOrderView> list_open_orders(const State& state, Accoun
     }
   }
   visit_trigger_orders(state, account, [&](const TriggerOrder& trigger) {
-    if (!trigger.cancel_reason) orders.push_back({trigger.order, Size(0)});
+    if (trigger.cancel_reason) return;
+    protocol::PlaceOrder order = trigger.order;
+    if (trigger.phase == TriggerPhase::fired) {
+      order.trigger = protocol::TriggerType::none;
+      order.trigger_price = Price(0);
+    }
+    orders.push_back({order, Size(trigger.filled_size)});
   });
   std::ranges::sort(orders, {}, [](const protocol::OpenOrderView& view) { return view.order.client_order_id; });
   return orders;

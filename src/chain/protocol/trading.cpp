@@ -6,6 +6,7 @@ namespace tuvalo::protocol {
 namespace {
 
 constexpr FixedBytes<4> open_interest_marker{0xff, 0xff, 0xff, 0xff};
+constexpr uint8_t all_orders_marker = 2;
 
 }  // namespace
 
@@ -23,6 +24,18 @@ void MarketParameters::decode_from(Decoder& decoder) {
   }
   auto fields = get_fields();
   decoder.read(fields);
+}
+
+void SetDeadManSwitch::encode_to(Encoder& encoder) const {
+  if (scope == DeadManScope::all) encoder.write(all_orders_marker);
+  encoder.write(market, timeout_ms);
+}
+
+void SetDeadManSwitch::decode_from(Decoder& decoder) {
+  const bool has_marker = !decoder.get_remaining().empty() && decoder.get_remaining().front() == all_orders_marker;
+  if (has_marker) decoder.read<uint8_t>();
+  scope = has_marker ? DeadManScope::all : DeadManScope::except_protective;
+  decoder.read(market, timeout_ms);
 }
 
 }  // namespace tuvalo::protocol

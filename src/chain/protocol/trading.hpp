@@ -178,12 +178,19 @@ struct CancelAll {
   bool operator==(const CancelAll&) const = default;
 };
 
-// Cancels the account's resting orders after `timeout_ms` of block time unless it is set again. Zero disarms it.
+// A protective order is a reduce-only stop or take-profit order against an open position.
+TUVALO_NAMED_ENUM(DeadManScope, except_protective, all)
+
+// Cancels the account's orders after `timeout_ms` of block time unless it is set again. Zero disarms it.
 struct SetDeadManSwitch {
   std::optional<MarketId> market;  // Empty for every market.
   uint32_t timeout_ms = 0;
-  TUVALO_FIELDS(market, timeout_ms)
+  DeadManScope scope = DeadManScope::except_protective;
   bool operator==(const SetDeadManSwitch&) const = default;
+
+  // The scope `all` is the byte 2 before `market`, and the default scope has no byte, as in every protocol version.
+  void encode_to(Encoder& encoder) const;
+  void decode_from(Decoder& decoder);
 };
 
 struct SetLeverage {
@@ -213,6 +220,8 @@ inline constexpr size_t max_trading_action_bytes = 42;
 
 // In a block of an earlier version than this, `action` is malformed.
 constexpr ProtocolVersion get_first_version(const TradingAction& action) {
+  if (const auto* setting = std::get_if<SetDeadManSwitch>(&action); setting && setting->scope == DeadManScope::all)
+    return 4;
   return std::holds_alternative<AmendOrder>(action) ? 2 : first_protocol_version;
 }
 
@@ -337,15 +346,16 @@ struct PositionView {
   Money entry_notional;
   Price mark_price;
   Money unrealized_pnl;
-  Money unsettled_funding;  // Positive when the account owes it.
-  Money initial_margin;     // Open orders included.
+  Money unsettled_funding;        // Positive when the account owes it.
+  Money initial_margin;           // Open orders included.
+  Money position_initial_margin;  // Without open orders.
   Money maintenance_margin;
-  Price liquidation_price;  // An estimate that holds other marks and the tier fixed. Zero if there is none.
+  Price liquidation_price;  // The first mark that liquidates its group while other marks stay. Zero if there is none.
   uint16_t leverage = 0;
   MarginMode mode = MarginMode::cross;
   Money isolated_margin;
   TUVALO_FIELDS(market, size, entry_notional, mark_price, unrealized_pnl, unsettled_funding, initial_margin,
-                maintenance_margin, liquidation_price, leverage, mode, isolated_margin)
+                position_initial_margin, maintenance_margin, liquidation_price, leverage, mode, isolated_margin)
   bool operator==(const PositionView&) const = default;
 };
 
@@ -363,9 +373,11 @@ struct AccountView {
   Money initial_margin;      // Required of cross equity.
   Money maintenance_margin;  // Required of cross equity.
   Money withdrawable;
+  Money available;  // What a new order may use for its initial margin, its fee and its instant loss.
   std::vector<PositionView> positions;     // By market: each with a position, a resting order or a changed setting.
   std::vector<OpenOrderView> open_orders;  // By client order id.
-  TUVALO_FIELDS(balance, equity, cross_equity, initial_margin, maintenance_margin, withdrawable, positions, open_orders)
+  TUVALO_FIELDS(balance, equity, cross_equity, initial_margin, maintenance_margin, withdrawable, available, positions,
+                open_orders)
   bool operator==(const AccountView&) const = default;
 };
 

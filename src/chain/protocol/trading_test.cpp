@@ -18,5 +18,17 @@ TEST(MarketEncoding, HasOneFormForEachOpenInterestCap) {
   EXPECT_FALSE(decode<MarketParameters>(encode(UINT32_MAX, Money(0), market.get_fields())));
 }
 
+TEST(SwitchEncoding, HasNoByteForTheDefaultScope) {
+  for (const std::optional<MarketId> market : {std::optional<MarketId>(), std::optional<MarketId>(2)}) {
+    const SetDeadManSwitch sparing{market, 500};
+    const SetDeadManSwitch total{market, 500, DeadManScope::all};
+    EXPECT_EQ(encode(sparing), encode(market, uint32_t{500}));
+    EXPECT_EQ(encode(total), encode(uint8_t{2}, sparing));
+    for (const SetDeadManSwitch& action : {sparing, total})
+      EXPECT_EQ(decode<SetDeadManSwitch>(encode(action)).value(), action);
+    EXPECT_FALSE(decode<SetDeadManSwitch>(encode(uint8_t{2}, total)));
+  }
+}
+
 }  // namespace
 }  // namespace tuvalo::protocol

@@ -9,6 +9,7 @@ namespace {
 
 OrderQueue::key_type get_priority(const OpenOrder& open) {
   const PlaceOrder& order = open.order;
+  if (open.is_dormant || open.has_fired) return {INT64_MAX, open.sequence};
   return {
       is_trigger(order) ? get_direction(order) * order.trigger_price.value : -to_sign(order.side) * order.price.value,
       open.sequence};
@@ -42,11 +43,23 @@ void Model::add_open_lots(AccountIndex account, const PlaceOrder& order, int64_t
 void Model::insert_order(AccountIndex account, const PlaceOrder& order, int64_t filled,
                          std::optional<int64_t> sequence) {
   next_sequence_ += bug_ == Bug::newest_order_first ? -1 : 1;
-  const OpenOrder open{account, order, filled, sequence.value_or(next_sequence_)};
-  (is_trigger(order) ? traders_[account].triggers : traders_[account].resting_orders)
-      .emplace(order.client_order_id, open);
-  get_queue(order).emplace(get_priority(open), std::pair(account, order.client_order_id));
-  add_open_lots(account, order, order.size.value);
+  const bool is_dormant = is_trigger(order) && order.reduce_only && !is_protective(account, order);
+  store_order({account, order, filled, sequence.value_or(next_sequence_), is_dormant});
+}
+
+void Model::store_order(const OpenOrder& open) {
+  const PlaceOrder& order = open.order;
+  const std::pair key(open.owner, order.client_order_id);
+  Trader& trader = traders_[open.owner];
+  (is_trigger(order) ? trader.triggers : trader.resting_orders).emplace(order.client_order_id, open);
+  get_queue(order).emplace(get_priority(open), key);
+  if (open.has_fired) fired_triggers_.emplace(open.sequence, key);
+  add_open_lots(open.owner, order, order.size.value);
+}
+
+void Model::dequeue_order(const OpenOrder& open) {
+  get_queue(open.order).erase(get_priority(open));
+  if (open.has_fired) fired_triggers_.erase(open.sequence);
 }
 
 // Lowers a resting order's remaining size by `lots`, of which `filled_lots` have traded.
@@ -61,7 +74,7 @@ void Model::reduce_order(AccountIndex account, ClientOrderId id, int64_t lots, i
 OpenOrder Model::erase_order(AccountIndex account, ClientOrderId id) {
   const OpenOrder open = *find_order(account, id);
   (is_trigger(open.order) ? traders_[account].triggers : traders_[account].resting_orders).erase(id);
-  get_queue(open.order).erase(get_priority(open));
+  dequeue_order(open);
   add_open_lots(account, open.order, -open.order.size.value);
   return open;
 }
@@ -113,7 +126,7 @@ bool Model::finish_trigger_cancel(AccountIndex account, ClientOrderId id) {
   const auto entry = deferred_cancels_.find(account);
   if (entry == deferred_cancels_.end() || !entry->second.triggers.contains(id)) return false;
   const auto [open, reason] = entry->second.triggers.extract(id).mapped();
-  get_queue(open.order).erase(get_priority(open));
+  dequeue_order(open);
   events.push_back({account, make_cancel_event(open.order, reason)});
   return true;
 }

@@ -42,12 +42,16 @@ void Model::charge_steps(AccountIndex account, int64_t step_count, bool is_check
   steps_.total += step_count;
 }
 
-// Cancels each kind of order of which the account has more than `max_count`.
+// Cancels each kind of order of which the account has more than `max_count`, protective orders aside.
 void Model::cancel_orders_above(AccountIndex account, const Integer& max_count) {
   for (const bool cancels_triggers : {false, true}) {
     if (count_orders(account, cancels_triggers) <= max_count) continue;
-    cancel_where(account, CancelReason::insufficient_collateral,
-                 [&](const PlaceOrder& order) { return is_trigger(order) == cancels_triggers; });
+    const auto is_selected = [&](const PlaceOrder& order) {
+      return is_trigger(order) == cancels_triggers && !is_protective(account, order);
+    };
+    const auto& orders = cancels_triggers ? traders_[account].triggers : traders_[account].resting_orders;
+    if (std::ranges::count_if(orders, [&](const auto& entry) { return is_selected(entry.second.order); }) > max_count)
+      cancel_where(account, CancelReason::insufficient_collateral, is_selected);
   }
 }
 

@@ -99,13 +99,15 @@ void Model::execute_trade(const Leg& maker, const Leg& taker, MarketId market, i
   for (const auto& [leg, old_sign] : legs) pay_funding(leg.account, market);
   for (const auto& [leg, old_sign] : legs) book_fill(leg, market, price, size);
   for (const auto& [leg, old_sign] : legs) {
-    if (old_sign != 0 && get_sign(leg) != old_sign) finish_position(leg.account, market);
+    if (old_sign != 0 && get_sign(leg) != old_sign) finish_position(leg.account, market, leg.sign);
+    if (get_sign(leg) != old_sign) arm_triggers(leg.account, market);
   }
 }
 
-void Model::finish_position(AccountIndex account, MarketId market) {
-  cancel_where(account, CancelReason::reduce_only,
-               [&](const PlaceOrder& order) { return order.market == market && order.reduce_only; });
+void Model::finish_position(AccountIndex account, MarketId market, int closing_sign) {
+  cancel_where(account, CancelReason::reduce_only, [&](const PlaceOrder& order) {
+    return order.market == market && order.reduce_only && to_sign(order.side) == closing_sign;
+  });
   traders_[account].groups_in_liquidation.erase(market);
   erase_level(account, market);
 }

@@ -1,4 +1,4 @@
-// Premium samples, hourly rates and funding payments.
+// Premiums, hourly rates and funding payments.
 #include "reference/model.hpp"
 
 namespace tuvalo::reference {
@@ -29,19 +29,20 @@ void Model::pay_funding(AccountIndex account, MarketId market) {
   if (owed != 0) events.push_back({account, FundingEvent{market, to_money(-owed)}});
 }
 
-// max(impact price - mark, 0) x `lots` for the bids (`sign` 1), and the mirror image for the asks.
-Integer Model::get_impact_excess(MarketId market, int sign, Integer lots) {
+// max(impact price - mark, 0) x `lots` for the bids (`sign` 1), and the mirror image for the asks. Only orders that
+// rested through the whole block count.
+Integer Model::get_impact_excess(MarketId market, int sign, Integer lots, int64_t& orders_left) {
   Trial trial(*this, market);
   Integer excess;
-  std::set<int64_t> prices;
-  int64_t order_count = 0;
   for (const auto& [priority, key] : listings_[market].books[sign]) {
+    const int64_t signed_price = -priority.first;
+    const bool cannot_gain = excess <= 0 && signed_price <= sign * listings_[market].mark;
+    if (lots == 0 || signed_price < sign * get_band_limit(market, -sign) || cannot_gain) break;
+    if (std::abs(priority.second) > std::abs(last_old_sequence_)) continue;
+    if (orders_left == 0) break;
+    --orders_left;
     const OpenOrder& resting = *find_order(key.first, key.second);
     const PlaceOrder& order = resting.order;
-    prices.insert(order.price.value);
-    if (lots == 0 || sign * order.price.value < sign * get_band_limit(market, -sign) || prices.size() > 1'000 ||
-        ++order_count > 4'096)
-      break;
     auto size = static_cast<int64_t>(std::min<Integer>(lots, order.size.value));
     if (order.reduce_only)
       size = static_cast<int64_t>(std::clamp<Integer>(-sign * get_holding(resting.owner, market).size, 0, size));
@@ -58,27 +59,51 @@ Integer Model::get_impact_excess(MarketId market, int sign, Integer lots) {
   return lots > 0 || excess < 0 ? 0 : excess;
 }
 
+// In ppb. A market visits 64 orders of its own, and then `shared_orders`.
+Integer Model::measure_premium(MarketId market, int64_t& shared_orders) {
+  const Listing& listing = listings_[market];
+  const Integer lots = round_up(listing.parameters.impact_notional.value, get_value(market, listing.mark, 1));
+  const int64_t order_limit = std::min<int64_t>(64 + shared_orders, 4'096);
+  int64_t orders_left = order_limit;
+  Integer excess;
+  for (const int sign : {1, -1}) excess += sign * get_impact_excess(market, sign, lots, orders_left);
+  shared_orders -= std::max<int64_t>(order_limit - orders_left - 64, 0);
+  return excess * billion / (lots * listing.mark);
+}
+
+void Model::settle_funding_hour(MarketId market) {
+  Listing& listing = listings_[market];
+  if (listing.measured_ms == 0) return;
+  const Integer mean = listing.premium_integral / listing.measured_ms;
+  const Integer cap = Integer(listing.parameters.max_funding_rate_ppm) * 1'000;
+  const Integer rate =
+      std::clamp<Integer>((mean + std::clamp<Integer>(100'000 - mean, -500'000, 500'000)) / 8, -cap, cap);
+  const Integer charged_rate = bug_ == Bug::funding_charges_halts ? rate : rate * listing.measured_ms / 3'600'000;
+  listing.due_funding += charged_rate * get_value(market, listing.mark, 1);
+  funding_rates_ppb.emplace_back(market, static_cast<int64_t>(charged_rate));
+  listing.premium_integral = listing.measured_ms = 0;
+}
+
+// A block's premium counts for the time since the previous block, up to 5 s.
 void Model::run_funding() {
+  if (time_ms_ == previous_block_time_ms_) return;
+  const uint64_t start_ms = time_ms_ - std::min<uint64_t>(time_ms_ - previous_block_time_ms_, 5'000);
+  const uint64_t hour_ms = time_ms_ - time_ms_ % 3'600'000;
+  std::vector<std::optional<Integer>> premiums(listings_.size());
+  int64_t shared_orders = 16'384;
+  for (size_t turn = 0; turn < listings_.size(); ++turn) {
+    const MarketId market = (height_ + turn) % listings_.size();
+    if (is_active(market)) premiums[market] = measure_premium(market, shared_orders);
+  }
   for (size_t market = 0; market < listings_.size(); ++market) {
-    Listing& listing = listings_[market];
-    const Integer lot_value = get_value(market, listing.mark, 1);
-    if (time_ms_ / 3'600'000 > previous_block_time_ms_ / 3'600'000 && !listing.premiums.empty()) {
-      const Integer mean =
-          std::accumulate(listing.premiums.begin(), listing.premiums.end(), Integer()) / listing.premiums.size();
-      const Integer cap = Integer(listing.parameters.max_funding_rate_ppm) * 1'000;
-      const Integer rate =
-          std::clamp<Integer>((mean + std::clamp<Integer>(100'000 - mean, -500'000, 500'000)) / 8, -cap, cap);
-      const Integer charged_rate = rate * (bug_ == Bug::funding_charges_halts ? 720 : listing.premiums.size()) / 720;
-      listing.due_funding += charged_rate * lot_value;
-      funding_rates_ppb.emplace_back(market, static_cast<int64_t>(charged_rate));
-      listing.premiums.clear();
-    }
-    if (time_ms_ / 5'000 > previous_block_time_ms_ / 5'000 && is_fresh(market) && !is_suspended(market) &&
-        listing.state != MarketState::settled) {
-      const Integer lots = round_up(listing.parameters.impact_notional.value, lot_value);
-      listing.premiums.push_back((get_impact_excess(market, 1, lots) - get_impact_excess(market, -1, lots)) * billion /
-                                 (lots * listing.mark));
-    }
+    const auto add_premium = [&](uint64_t from_ms, uint64_t to_ms) {
+      if (!premiums[market] || to_ms < from_ms) return;
+      listings_[market].premium_integral += *premiums[market] * (to_ms - from_ms);
+      listings_[market].measured_ms += to_ms - from_ms;
+    };
+    add_premium(start_ms, hour_ms);
+    if (hour_ms > previous_block_time_ms_) settle_funding_hour(market);
+    add_premium(std::max(start_ms, hour_ms), time_ms_);
   }
 }
 

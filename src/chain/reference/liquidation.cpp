@@ -69,7 +69,7 @@ void Model::liquidate(AccountIndex account, Group group, Turn turn) {
         const Holding& holding = get_holding(account, order.market);
         const bool is_spared = holding.is_isolated && holding.size.sign() == -to_sign(order.side) &&
                                is_due(order, listings_[order.market].report);
-        return group ? group == order.market : !is_spared;
+        return !is_protective(account, order) && (group ? group == order.market : !is_spared);
       });
   std::ranges::stable_sort(markets, std::greater(),
                            [&](MarketId market) { return get_position_maintenance(account, market); });

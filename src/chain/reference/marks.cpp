@@ -81,7 +81,7 @@ bool Model::set_market_state(MarketId market, MarketState state, int64_t price) 
   if (old_state == MarketState::paused) listings_[market].awaits_report = true;
   if (state != MarketState::settled) return true;
   listings_[market].awaits_report = false;
-  listings_[market].premiums.clear();
+  listings_[market].premium_integral = listings_[market].measured_ms = 0;
   has_settled_market_ = true;
   return true;
 }

@@ -14,6 +14,7 @@ void Model::begin_block(uint64_t height, uint64_t time_ms, const RiskWork& work)
   height_ = height;
   time_ms_ = time_ms;
   ++block_count_;
+  last_old_sequence_ = next_sequence_;
   steps_ = {};
   work_ = work;
   bulk_cancels_left_ = 8'192;

@@ -82,6 +82,8 @@ class Model {
   void add_open_lots(AccountIndex account, const PlaceOrder& order, int64_t lots);
   void insert_order(AccountIndex account, const PlaceOrder& order, int64_t filled = 0,
                     std::optional<int64_t> sequence = std::nullopt);
+  void store_order(const OpenOrder& open);
+  void dequeue_order(const OpenOrder& open);
   void reduce_order(AccountIndex account, ClientOrderId id, int64_t lots, int64_t filled_lots);
   OpenOrder erase_order(AccountIndex account, ClientOrderId id);
   void cancel_order(AccountIndex account, ClientOrderId id, CancelReason reason);
@@ -99,8 +101,10 @@ class Model {
   Refusal check_market(AccountIndex account, const PlaceOrder& order) const;
   int64_t get_limit_price(const PlaceOrder& order) const;
   bool must_wait(const PlaceOrder& order) const;
-  Refusal check_margin(AccountIndex account, const PlaceOrder& order) const;
-  Refusal check_entry(AccountIndex account, const PlaceOrder& order);
+  Refusal check_margin(AccountIndex account, const PlaceOrder& order, bool is_market_order) const;
+  Refusal check_entry(AccountIndex account, const PlaceOrder& order, bool is_market_order = false);
+  Refusal check_book_entry(AccountIndex account) const;
+  std::optional<CancelReason> match_order(AccountIndex account, PlaceOrder& order);
   PlaceOrder to_limit_order(const PlaceOrder& order) const;
   void enter(AccountIndex account, PlaceOrder order, int64_t filled);
   Refusal enter_new(AccountIndex account, const PlaceOrder& order, const std::optional<protocol::TradingEvent>& event);
@@ -124,7 +128,7 @@ class Model {
   bool would_allow_fill(const Leg& leg, const PlaceOrder& order, int64_t price, int64_t size);
   void book_fill(const Leg& leg, MarketId market, int64_t price, int64_t size);
   void execute_trade(const Leg& maker, const Leg& taker, MarketId market, int64_t price, int64_t size);
-  void finish_position(AccountIndex account, MarketId market);
+  void finish_position(AccountIndex account, MarketId market, int closing_sign);
 
   // margin.cpp
   Integer get_value(MarketId market, const Integer& price, const Integer& size) const;
@@ -205,12 +209,20 @@ class Model {
   Integer get_owed_funding(AccountIndex account, MarketId market) const;
   void deduct_funding(AccountIndex account, MarketId market);
   void pay_funding(AccountIndex account, MarketId market);
-  Integer get_impact_excess(MarketId market, int sign, Integer lots);
+  Integer get_impact_excess(MarketId market, int sign, Integer lots, int64_t& orders_left);
+  Integer measure_premium(MarketId market, int64_t& shared_orders);
+  void settle_funding_hour(MarketId market);
   void run_funding();
 
   // triggers.cpp
   Refusal add_trigger(AccountIndex account, const PlaceOrder& order);
   bool is_due(const PlaceOrder& order, int64_t price) const;
+  bool is_protective(AccountIndex account, const PlaceOrder& order) const;
+  bool is_active(MarketId market) const;
+  void arm_triggers(AccountIndex account, MarketId market);
+  void queue_retry(OpenOrder open);
+  void close_position(OpenOrder open);
+  void retry_fired_triggers();
   void fire_trigger(AccountIndex account, ClientOrderId id);
   int64_t fire_market_triggers(MarketId market, int64_t max_count);
   void run_triggers();
@@ -220,7 +232,7 @@ class Model {
   Refusal act(AccountIndex account, const protocol::SetDeadManSwitch& action);
   bool has_switch_fired(AccountIndex account, const PlaceOrder& order) const;
   bool has_switch_expired(AccountIndex account, const PlaceOrder& order) const;
-  int64_t cancel_covered_orders(AccountIndex account, std::optional<MarketId> market);
+  int64_t cancel_covered_orders(AccountIndex account, std::optional<MarketId> market, protocol::DeadManScope scope);
   void fire_switches();
 
   // ids.cpp
@@ -257,6 +269,8 @@ class Model {
   uint64_t valuation_epoch_ = 1;
   std::vector<std::pair<AccountIndex, MarketId>> emptied_holdings_;
   int64_t next_sequence_ = 0;
+  int64_t last_old_sequence_ = 0;  // Orders with a later sequence entered in this block.
+  std::map<int64_t, std::pair<AccountIndex, ClientOrderId>> fired_triggers_;  // By sequence.
   std::map<AccountIndex, DeferredCancels> deferred_cancels_;
   AccountIndex next_deferred_account_ = 0;
   int64_t bulk_cancels_left_ = 0;                                                       // In this block.

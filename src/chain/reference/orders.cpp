@@ -54,22 +54,31 @@ bool Model::must_wait(const PlaceOrder& order) const {
          find_best(order.market, to_sign(order.side), get_limit_price(order)) != nullptr;
 }
 
-Refusal Model::check_margin(AccountIndex account, const PlaceOrder& order) const {
+Refusal Model::check_margin(AccountIndex account, const PlaceOrder& order, bool is_market_order) const {
   const MarketId market = order.market;
   const Listing& listing = listings_[market];
   const int sign = to_sign(order.side);
   if (is_closing(account, order)) return std::nullopt;
   if (order.reduce_only) return TradingRefusal::reduce_only_would_increase;
 
-  const Integer notional = get_value(market, order.price.value, order.size.value);
-  if (notional < listing.parameters.min_notional.value) return TradingRefusal::below_min_notional;
+  int64_t price = order.price.value;
+  int64_t highest_price = price;
+  if (is_market_order) {
+    const OpenOrder* best = find_best(market, sign, price);
+    const int64_t best_price = best == nullptr ? listing.mark : best->order.price.value;
+    price = sign > 0 ? best_price : std::min(best_price, listing.mark);
+    highest_price = std::max(best_price, listing.mark);
+  }
+  if (get_value(market, highest_price, order.size.value) < listing.parameters.min_notional.value)
+    return TradingRefusal::below_min_notional;
+  const Integer notional = get_value(market, price, order.size.value);
   Holding after = get_holding(account, market);
   const Integer old_initial = get_initial(account, market, after.get_exposure());
   after.open_lots[sign] += order.size.value;
   const Integer exposure = after.get_exposure();
   if (exposure > raise_two(40) || get_value(market, listing.mark, exposure) > raise_two(56))
     return TradingRefusal::overflow;
-  Integer loss = std::max<Integer>(get_value(market, sign * (order.price.value - listing.mark), order.size.value), 0);
+  Integer loss = std::max<Integer>(get_value(market, sign * (price - listing.mark), order.size.value), 0);
   if (bug_ == Bug::no_instant_loss) loss = 0;
   const Integer fee = round_up(notional * listing.parameters.taker_fee_ppm, 1'000'000);
   const Integer initial = get_initial(account, Group()) - old_initial + get_initial(account, market, exposure);
@@ -90,25 +99,36 @@ PlaceOrder Model::to_limit_order(const PlaceOrder& order) const {
 }
 
 // Requires a limit order without a trigger.
-Refusal Model::check_entry(AccountIndex account, const PlaceOrder& order) {
+Refusal Model::check_entry(AccountIndex account, const PlaceOrder& order, bool is_market_order) {
   const MarketId market = order.market;
   const int sign = to_sign(order.side);
   if (const Refusal refusal = check_market(account, order)) return refusal;
   if (sign * order.price.value > sign * get_band_limit(market, sign)) return TradingRefusal::outside_price_band;
   if (get_value(market, order.price.value, order.size.value) > raise_two(56)) return TradingRefusal::overflow;
-  if (const Refusal refusal = check_margin(account, order)) return refusal;
+  if (const Refusal refusal = check_margin(account, order, is_market_order)) return refusal;
   if (order.time_in_force == TimeInForce::post_only && find_best(market, sign, order.price.value) != nullptr)
     return TradingRefusal::post_only_would_cross;
   return order.time_in_force == TimeInForce::fok ? check_fill_or_kill(account, order) : std::nullopt;
 }
 
+Refusal Model::check_book_entry(AccountIndex account) const {
+  if (count_orders(account, false) >= 131'072) return TradingRefusal::too_many_orders;
+  return can_add_entry(account, count_orders(account, false)) ? Refusal() : TradingRefusal::insufficient_collateral;
+}
+
+// match() within the account's steps.
+std::optional<CancelReason> Model::match_order(AccountIndex account, PlaceOrder& order) {
+  const int64_t step_limit = get_step_limit(account, /*is_check=*/false);
+  int64_t steps_left = step_limit;
+  const std::optional<CancelReason> reason = match(account, order, /*is_liquidation=*/false, steps_left);
+  charge_steps(account, step_limit - steps_left, /*is_check=*/false);
+  return reason;
+}
+
 // Requires that check_entry() accepts `order`. `filled` is what it traded before a modify.
 void Model::enter(AccountIndex account, PlaceOrder order, int64_t filled) {
   const int64_t size = order.size.value;
-  const int64_t step_limit = get_step_limit(account, /*is_check=*/false);
-  int64_t steps_left = step_limit;
-  std::optional<CancelReason> reason = match(account, order, /*is_liquidation=*/false, steps_left);
-  charge_steps(account, step_limit - steps_left, /*is_check=*/false);
+  std::optional<CancelReason> reason = match_order(account, order);
   if (order.size.value == 0) return;
   if (!reason && !can_rest(order)) reason = CancelReason::immediate_or_cancel;
   if (reason) {
@@ -119,12 +139,9 @@ void Model::enter(AccountIndex account, PlaceOrder order, int64_t filled) {
 }
 
 Refusal Model::enter_new(AccountIndex account, const PlaceOrder& order, const std::optional<TradingEvent>& event) {
-  if (can_rest(order)) {
-    if (count_orders(account, false) >= 131'072) return TradingRefusal::too_many_orders;
-    if (!can_add_entry(account, count_orders(account, false))) return TradingRefusal::insufficient_collateral;
-  }
+  if (const Refusal refusal = can_rest(order) ? check_book_entry(account) : Refusal()) return refusal;
   const PlaceOrder limit_order = to_limit_order(order);
-  if (const Refusal refusal = check_entry(account, limit_order)) return refusal;
+  if (const Refusal refusal = check_entry(account, limit_order, order.type == OrderType::market)) return refusal;
   if (event) events.push_back({account, *event});
   enter(account, limit_order, 0);
   return std::nullopt;
@@ -206,7 +223,8 @@ Refusal Model::act(AccountIndex account, const AmendOrder& action) {
 
 Refusal Model::act(AccountIndex account, const CancelAll& action) {
   cancel_where(account, CancelReason::cancel_all, [&](const PlaceOrder& order) {
-    const CancelScope scope = order.trigger == TriggerType::none ? CancelScope::resting : CancelScope::triggers;
+    const bool is_waiting = is_trigger(order) && !find_order(account, order.client_order_id)->has_fired;
+    const CancelScope scope = is_waiting ? CancelScope::triggers : CancelScope::resting;
     return (!action.market || action.market == order.market) &&
            (action.scope == CancelScope::all || action.scope == scope);
   });

@@ -75,11 +75,23 @@ struct OpenOrder {
   AccountIndex owner = 0;
   PlaceOrder order;
   int64_t filled = 0;
-  int64_t sequence = 0;  // Its time priority.
+  int64_t sequence = 0;     // Its time priority.
+  bool is_dormant = false;  // A reduce-only trigger order that has no position to close yet.
+  bool has_fired = false;   // A trigger order whose remainder is tried again in each block.
 };
 
 // Orders by (signed price, sequence), so that the first trades or fires first. The values are their owners and ids.
 using OrderQueue = absl::btree_map<std::pair<int64_t, int64_t>, std::pair<AccountIndex, ClientOrderId>>;
+
+struct ArmedSwitch {
+  uint64_t deadline_ms = 0;
+  protocol::DeadManScope scope{};
+};
+
+struct FiredSwitch {
+  uint64_t height = 0;
+  protocol::DeadManScope scope{};
+};
 
 struct Trader {
   Integer cash;
@@ -90,8 +102,8 @@ struct Trader {
   absl::btree_map<ClientOrderId, OpenOrder> resting_orders, triggers;
   uint64_t step_block = 0;
   int64_t own_step_count = 0;  // In the block whose Model::block_count_ is `step_block`.
-  std::map<std::optional<MarketId>, uint64_t> dead_man_deadlines_ms;
-  std::map<std::optional<MarketId>, uint64_t> switch_fired_at_height;
+  std::map<std::optional<MarketId>, ArmedSwitch> armed_switches;
+  std::map<std::optional<MarketId>, FiredSwitch> fired_switches;
   std::set<Group> groups_in_liquidation;
   std::map<MarketId, int64_t> levels;
   bool is_in_review_queue = false;
@@ -159,8 +171,8 @@ struct Listing {
   std::multimap<uint64_t, int64_t> replaced_marks;  // By the height that replaced them.
   std::array<std::set<int64_t>, 2> daily_marks;
   Integer funding_index, due_funding, move_funding, funding_drift;
-  std::vector<Integer> premiums;
-  bool awaits_report = false;  // Since the end of a pause.
+  Integer premium_integral, measured_ms;  // Of the current hour.
+  bool awaits_report = false;             // Since the end of a pause.
   int64_t announced_price = 0;
   BySign<std::set<std::pair<int64_t, AccountIndex>, std::greater<>>> levels;
   BySign<Ranking> rankings;

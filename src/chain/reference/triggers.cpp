@@ -5,7 +5,20 @@ namespace tuvalo::reference {
 
 using namespace protocol;
 
+namespace {
+
+bool is_conditional(const PlaceOrder& order) {
+  return order.time_in_force == TimeInForce::fok || order.time_in_force == TimeInForce::post_only;
+}
+
+}  // namespace
+
+bool Model::is_protective(AccountIndex account, const PlaceOrder& order) const {
+  return is_trigger(order) && order.reduce_only && is_closing(account, order);
+}
+
 Refusal Model::add_trigger(AccountIndex account, const PlaceOrder& order) {
+  if (order.reduce_only && is_conditional(order)) return TradingRefusal::invalid_order_type;
   const auto deferred = deferred_cancels_.find(account);
   if (count_orders(account, true) >= 256 ||
       (deferred != deferred_cancels_.end() && deferred->second.triggers.size() > 256))
@@ -29,24 +42,95 @@ bool Model::is_due(const PlaceOrder& order, int64_t price) const {
          get_direction(order) * (price - order.trigger_price.value) >= 0;
 }
 
+bool Model::is_active(MarketId market) const {
+  return is_fresh(market) && listings_[market].state != MarketState::settled && !is_suspended(market);
+}
+
+// Call it when a position of `account` has opened.
+void Model::arm_triggers(AccountIndex account, MarketId market) {
+  std::vector<ClientOrderId> ids;
+  for (const auto& [id, open] : traders_[account].triggers) {
+    if (open.is_dormant && open.order.market == market && is_protective(account, open.order)) ids.push_back(id);
+  }
+  for (const ClientOrderId id : ids) {
+    const OpenOrder open = erase_order(account, id);
+    insert_order(account, open.order, 0, open.sequence);
+  }
+}
+
+void Model::queue_retry(OpenOrder open) {
+  next_sequence_ += bug_ == Bug::newest_order_first ? -1 : 1;
+  open.sequence = next_sequence_;
+  open.has_fired = true;
+  store_order(open);
+}
+
+// One attempt of a fired reduce-only order. It ends with the position, or as an `ioc` that has taken all within its
+// limit.
+void Model::close_position(OpenOrder open) {
+  const int sign = to_sign(open.order.side);
+  PlaceOrder order = to_limit_order(open.order);
+  order.price = Price(sign * std::min(sign * order.price.value, sign * get_band_limit(order.market, sign)));
+  std::optional<CancelReason> reason = match_order(open.owner, order);
+  if (order.size.value == 0) return;
+  open.filled += open.order.size.value - order.size.value;
+  open.order.size = order.size;
+  const bool has_reached_limit = !reason && order.price == open.order.price && open.order.type == OrderType::limit;
+  if (has_reached_limit && !can_rest(order)) reason = CancelReason::immediate_or_cancel;
+  if (reason == CancelReason::reduce_only || reason == CancelReason::immediate_or_cancel) {
+    events.push_back({open.owner, OrderCancelledEvent{order.client_order_id, order.market, *reason, order.size}});
+  } else if (has_reached_limit && !check_book_entry(open.owner) &&
+             get_value(order.market, order.price.value, order.size.value) <= raise_two(56)) {
+    insert_order(open.owner, order, open.filled);
+  } else {
+    queue_retry(open);
+  }
+}
+
 void Model::fire_trigger(AccountIndex account, ClientOrderId id) {
   if (finish_trigger_cancel(account, id)) return;
   if (has_switch_expired(account, find_order(account, id)->order))
     return cancel_order(account, id, CancelReason::dead_man_switch);
-  PlaceOrder order = erase_order(account, id).order;
-  if (order.size.value == 0)
-    order.size.value =
-        static_cast<int64_t>(std::max<Integer>(-to_sign(order.side) * get_holding(account, order.market).size, 0));
-  events.push_back({account, OrderTriggeredEvent{id, order.market}});
-  if (const Refusal refusal = enter_new(account, order, std::nullopt))
-    events.push_back(
-        {account, OrderCancelledEvent{id, order.market, CancelReason::trigger_refused, order.size, refusal}});
+  OpenOrder open = erase_order(account, id);
+  PlaceOrder& order = open.order;
+  const Integer opposing = -to_sign(order.side) * get_holding(account, order.market).size;
+  if (order.size.value == 0) order.size.value = static_cast<int64_t>(opposing);
+  if (!open.has_fired) events.push_back({account, OrderTriggeredEvent{id, order.market}});
+
+  const bool may_close = opposing > 0 && !is_conditional(order);
+  if (!order.reduce_only && !(may_close && order.type == OrderType::market && order.size.value <= opposing)) {
+    const Refusal refusal = enter_new(account, order, std::nullopt);
+    if (!refusal) return;
+    if (!may_close) {
+      events.push_back(
+          {account, OrderCancelledEvent{id, order.market, CancelReason::trigger_refused, order.size, refusal}});
+      return;
+    }
+  }
+  order.reduce_only = true;
+  close_position(open);
+}
+
+// The fired orders take turns, with half of the steps.
+void Model::retry_fired_triggers() {
+  const int64_t last_sequence = next_sequence_;
+  for (int count = 0; count < 1'024 && steps_.total < 4'096 && !fired_triggers_.empty() &&
+                      fired_triggers_.begin()->first <= last_sequence;
+       ++count) {
+    const auto [account, id] = fired_triggers_.begin()->second;
+    if (finish_trigger_cancel(account, id)) continue;
+    if (is_active(find_order(account, id)->order.market)) {
+      fire_trigger(account, id);
+    } else {
+      queue_retry(erase_order(account, id));
+    }
+  }
 }
 
 // Upward triggers precede downward ones, the nearest and oldest first. Returns how many fired.
 int64_t Model::fire_market_triggers(MarketId market, int64_t max_count) {
   const Listing& listing = listings_[market];
-  if (!is_fresh(market) || listing.state == MarketState::settled || is_suspended(market)) return 0;
+  if (!is_active(market)) return 0;
   int64_t count = 0;
   for (const int direction : {1, -1}) {
     const OrderQueue& queue = listing.triggers[direction];
@@ -65,6 +149,7 @@ void Model::run_triggers() {
   };
   if (std::ranges::none_of(listings_, has_triggers)) return;
   steps_ = {};
+  retry_fired_triggers();
   int64_t triggers_left = 4'096;
   for (uint64_t turn = height_, idle_count = 0; idle_count < listings_.size(); ++turn) {
     const int64_t count = fire_market_triggers(turn % listings_.size(), std::min<int64_t>(64, triggers_left));
@@ -76,7 +161,8 @@ void Model::run_triggers() {
 void Model::run_account_triggers(AccountIndex account) {
   std::vector<PlaceOrder> due;
   for (const auto& [id, open] : traders_[account].triggers) {
-    if (is_due(open.order, listings_[open.order.market].mark)) due.push_back(open.order);
+    const int64_t price = open.has_fired ? open.order.trigger_price.value : listings_[open.order.market].mark;
+    if (!open.is_dormant && is_due(open.order, price)) due.push_back(open.order);
   }
   work_.liquidation -= count_orders(account, true);
   const StepCounts old_steps = steps_;

@@ -27,9 +27,14 @@ AccountView Model::get_view(AccountIndex account) const {
                    to_money(get_equity(account, Group())),
                    to_money(get_initial(account, Group())),
                    to_money(get_maintenance(account, Group())),
-                   to_money(get_free_equity(account, Group()).first)};
+                   to_money(get_free_equity(account, Group()).first),
+                   to_money(std::max<Integer>(get_usable_equity(account, Group()) - get_initial(account, Group()), 0))};
   for (const auto* orders : {&traders_[account].resting_orders, &traders_[account].triggers}) {
-    for (const auto& [id, open] : *orders) view.open_orders.push_back({open.order, Size(open.filled)});
+    for (const auto& [id, open] : *orders) {
+      PlaceOrder order = open.order;
+      if (open.has_fired) std::tie(order.trigger, order.trigger_price) = std::pair(TriggerType::none, Price(0));
+      view.open_orders.push_back({order, Size(open.filled)});
+    }
   }
   std::ranges::sort(view.open_orders, {}, [](const OpenOrderView& open) { return open.order.client_order_id; });
   return view;

@@ -70,6 +70,22 @@ void add_place_command(Command& group) {
              [&request](Session& session) { return place_order(session, request); });
 }
 
+void add_cancel_after_command(Command& group) {
+  Command& command =
+      group.add_command("cancel-after", "Set the dead-man switch, which cancels orders unless it is set again");
+  auto& timeout_ms = command.create_state<uint32_t>();
+  auto& includes_protective = command.create_state<bool>();
+  command.add_option("milliseconds", timeout_ms, "At least 100, or 0 to disarm the switch").require();
+  auto& market = add_market_option(command, "Only in this market, which has a switch of its own");
+  command.add_option("--include-protective", includes_protective,
+                     "Also cancel the reduce-only stops and take-profits of open positions");
+  set_report(command, "order cancel-after 5000 --market BTCUSDC", [&](Session& session) {
+    using protocol::DeadManScope;
+    return set_dead_man_switch(session, market, timeout_ms,
+                               includes_protective ? DeadManScope::all : DeadManScope::except_protective);
+  });
+}
+
 void add_order_commands(Command& root) {
   Command& group = root.add_command("order", "Place, modify, cancel or list a trader's orders");
   add_place_command(group);
@@ -91,6 +107,8 @@ void add_order_commands(Command& root) {
   auto& cancelled_market = add_market_option(cancel_all, "Only in this market");
   set_report(cancel_all, "order cancel-all --market BTCUSDC",
              [&](Session& session) { return cancel_all_orders(session, cancelled_market); });
+
+  add_cancel_after_command(group);
 
   Command& list = group.add_command("list", "List the open orders");
   auto& listed_market = add_market_option(list, "Only in this market");

@@ -156,6 +156,14 @@ Result<Report> cancel_all_orders(Session& session, const std::optional<std::stri
   return describe_cancellations(progress, session.get_markets());
 }
 
+Result<Report> set_dead_man_switch(Session& session, const std::optional<std::string>& market_name, uint32_t timeout_ms,
+                                   DeadManScope scope) {
+  const SetDeadManSwitch action{TUVALO_TRY(find_market_filter(session, market_name)), timeout_ms, scope};
+  Report report = describe_finality(TUVALO_TRY(session.execute(action, HaltPolicy::send)));
+  report.insert({{"timeout_ms", timeout_ms}, {"scope", get_name(scope)}});
+  return report;
+}
+
 Result<Report> set_leverage(Session& session, std::string_view market_name, uint16_t leverage) {
   const MarketId market = TUVALO_TRY(session.find_market_id(market_name));
   Report report = describe_finality(TUVALO_TRY(session.execute(SetLeverage{market, leverage})));

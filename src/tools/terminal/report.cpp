@@ -124,6 +124,7 @@ Report describe_balance(const AccountId& account, const AccountSnapshot& snapsho
           {"cross_equity", format_money(view.cross_equity)},
           {"initial_margin", format_money(view.initial_margin)},
           {"maintenance_margin", format_money(view.maintenance_margin)},
+          {"available", format_money(view.available)},
           {"withdrawable", format_money(view.withdrawable)}};
 }
 
@@ -138,6 +139,7 @@ Report describe_positions(const AccountSnapshot& snapshot, const Markets& market
                      {"entry_price", format_average_price(position.entry_notional, position.size, market)},
                      {"mark_price", describe_price(position.mark_price, market)},
                      {"unrealized_pnl", format_money(position.unrealized_pnl)},
+                     {"unsettled_funding", format_money(position.unsettled_funding)},
                      {"liquidation_price", describe_price(position.liquidation_price, market)},
                      {"leverage", position.leverage},
                      {"margin_mode", get_name(position.mode)},

@@ -107,7 +107,11 @@ ApiResult<> transfer_margin(Services& services, const Parameters& parameters, co
 ApiResult<> set_countdown(Services& services, const Parameters& parameters, const Reply& reply) {
   const Market& market = *TUVALO_TRY(services.account.get_markets()->require_symbol(parameters));
   const auto timeout_ms = static_cast<uint32_t>(TUVALO_TRY(parameters.get_integer("countdownTime", UINT32_MAX)));
-  return execute_action(services.account, market.id, protocol::SetDeadManSwitch{market.id, timeout_ms},
+  using protocol::DeadManScope;
+  const DeadManScope scope = TUVALO_TRY(parameters.get_choice<DeadManScope>(
+      "scope", {{"EXCEPT_PROTECTIVE", DeadManScope::except_protective}, {"ALL", DeadManScope::all}},
+      DeadManScope::except_protective));
+  return execute_action(services.account, market.id, protocol::SetDeadManSwitch{market.id, timeout_ms, scope},
                         {{"symbol", market.parameters.name}, {"countdownTime", std::to_string(timeout_ms)}}, reply);
 }
 

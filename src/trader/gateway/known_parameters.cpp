@@ -74,7 +74,7 @@ std::map<std::string_view, Names> list_names_by_route() {
       {{"POST /fapi/v1/leverage"}, {"symbol", "leverage"}},
       {{"POST /fapi/v1/marginType"}, {"symbol", "marginType"}},
       {{"POST /fapi/v1/positionMargin"}, {"symbol", "amount", "type", "positionSide"}},
-      {{"POST /fapi/v1/countdownCancelAll"}, {"symbol", "countdownTime"}},
+      {{"POST /fapi/v1/countdownCancelAll"}, {"symbol", "countdownTime", "scope"}},
       // An account has one listen key.
       {{"PUT /fapi/v1/listenKey", "DELETE /fapi/v1/listenKey"}, {"listenKey"}},
       {{"GET /tuvalo/v1/orders"}, {"limit"}},

@@ -12,7 +12,9 @@ OrderStatus deduce_status(const Order& order, const HistoryRecovered::OrderFills
   if (order.can_rest() || order.awaits_trigger()) return OrderStatus::unknown;
   if (order.closes_position ? fills.has_closed_position : order.filled_size == order.terms.size)
     return OrderStatus::filled;
-  return OrderStatus::expired;
+  // A fired order that closes a position keeps its remainder, so it may have been cancelled.
+  const bool may_have_stayed = order.is_triggered && (order.terms.reduce_only || order.terms.type == OrderType::market);
+  return may_have_stayed ? OrderStatus::unknown : OrderStatus::expired;
 }
 
 template <class Row>

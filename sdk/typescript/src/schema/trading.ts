@@ -87,12 +87,36 @@ export const PlaceOrder = struct({
 });
 export type PlaceOrder = Infer<typeof PlaceOrder>;
 
+const deadManScopes = ["except_protective", "all"] as const;
+type DeadManScope = (typeof deadManScopes)[number];
+const allOrdersMarker = 2;
+
+/** `all` is one byte that is no tag of an option, and the default has no byte. */
+const DeadManScope: Codec<DeadManScope | undefined> = {
+  read(reader) {
+    if (u8.read(reader) === allOrdersMarker) return "all";
+    reader.offset -= 1;
+    return "except_protective";
+  },
+  write(writer, value = "except_protective") {
+    if (!deadManScopes.includes(value)) throw new CodecError(`expected ${deadManScopes.join(" or ")}, not ${value}`);
+    if (value === "all") u8.write(writer, allOrdersMarker);
+  },
+};
+
+const SetDeadManSwitch = struct({ scope: DeadManScope, market: option(u16), timeoutMs: u32 }) as Codec<{
+  /** The default, `except_protective`, keeps the reduce-only stops and take-profits of open positions. */
+  readonly scope?: DeadManScope | undefined;
+  readonly market: number | undefined;
+  readonly timeoutMs: number;
+}>;
+
 export const TradingAction = union({
   placeOrder: PlaceOrder,
   cancelOrder: struct(orderReference),
   modifyOrder: struct({ ...orderReference, price: i64, size: i64 }),
   cancelAll: struct({ market: option(u16), scope: enumeration("all", "resting", "triggers") }),
-  setDeadManSwitch: struct({ market: option(u16), timeoutMs: u32 }),
+  setDeadManSwitch: SetDeadManSwitch,
   setLeverage: struct({ market: u16, leverage: u16 }),
   setMarginMode: struct({ market: u16, mode: MarginMode }),
   transferIsolatedMargin: struct({ market: u16, amount: i64 }),
@@ -286,6 +310,7 @@ const PositionView = struct({
   unrealizedPnl: i64,
   unsettledFunding: i64,
   initialMargin: i64,
+  positionInitialMargin: i64,
   maintenanceMargin: i64,
   liquidationPrice: i64,
   leverage: u16,
@@ -301,6 +326,7 @@ export const AccountSnapshot = struct({
   initialMargin: i64,
   maintenanceMargin: i64,
   withdrawable: i64,
+  available: i64,
   positions: list(PositionView),
   openOrders: list(struct({ order: PlaceOrder, filledSize: i64 })),
   usedIdRuns: list(struct({ first: u64, last: u64 })),

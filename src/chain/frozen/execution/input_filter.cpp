@@ -8,7 +8,8 @@ bool exists_in_version_3(const Action& action) {
   const auto* body = std::get_if<AccountAction>(&action.body);
   if (body == nullptr) return action.body.index() < 2;
   const auto* trading = std::get_if<TradingAction>(&body->operation);
-  return trading != nullptr ? trading->index() < 9 : body->operation.index() < 4;
+  if (trading == nullptr) return body->operation.index() < 4;
+  return trading->index() < 9 && get_first_version(*trading) <= 3;
 }
 
 bool exists_in_version_3(const Record& record) {
