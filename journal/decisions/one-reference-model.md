@@ -2,7 +2,7 @@
 
 ## Problem
 
-The trading rules were written three times: the engine, a naive model for the property test (1,610 lines), and the auditor's own model (about 2,400 lines).
+The trading rules were written three times: the engine, a naive model for the property test (1,610 lines), and the auditor's own model (2,570 lines).
 Each had conditions for three protocol versions. Version 4 changes liquidation, funding and triggers, so every change would have been made three times. The third copy
 also added little: its author had read the engine.
 
@@ -48,7 +48,7 @@ so I left it. That machine could not sustain 150,000 orders/s through a validato
 | Option | Verdict |
 |---|---|
 | Replay them on the frozen engine, and load its state into the model | Compares the node with itself, and needs a second migration, into the model |
-| Keep the old model, frozen too | Keeps 2,400 lines and needs that migration as well |
+| Keep the old model, frozen too | Keeps 2,570 lines and needs that migration as well |
 | Recompute nothing on such a chain | Throws away a check that mostly works |
 | Replay them on the model, and call a difference inconclusive | Chosen |
 
