@@ -131,13 +131,6 @@ struct Market {
   bool is_matching_suspended(uint64_t time_ms) const {
     return is_lagging(time_ms) && std::abs(get_report() - mark) > compute_lag_tolerance();
   }
-  // The most ticks by which a mark of `ranges` was better than the current one for a position on `side`.
-  int64_t compute_adverse_ticks(Side side, const std::array<MarkRange, 2>& ranges) const {
-    int64_t ticks = 0;
-    for (const MarkRange& range : ranges)
-      ticks = std::max(ticks, side == Side::buy ? range.high - get_mark() : get_mark() - range.low);
-    return std::min(ticks, max_price);
-  }
   int64_t get_worst_price(Side side) const { return side == Side::buy ? 1 : max_price; }
   // Requires `price` <= `max_price`.
   Wide get_notional(int64_t price, int64_t size) const { return multiply(price * parameters.tick_lot_value, size); }
