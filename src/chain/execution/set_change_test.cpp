@@ -26,7 +26,11 @@ TEST_P(SetChangeTest, ANewConsensusKeyNeedsAProofFromVersion3) {
   EXPECT_EQ(run_request(1, update) == "ok", !is_version_2());
 }
 
-TEST_P(SetChangeTest, ACandidatesKeyCannotBeClaimedFromVersion3) {
+// From version 4 a descriptor has no TLS key.
+class TlsKeyTest : public SetChangeTest {};
+INSTANTIATE_TEST_SUITE_P(Versions, TlsKeyTest, testing::Values(2, 3));
+
+TEST_P(TlsKeyTest, ACandidatesKeyCannotBeClaimedFromVersion3) {
   fund(5, 10'000);
   ASSERT_EQ(run_request(5, make_join(5, 5, to_stake(10'000))), "ok");
   for (const FixedBytes<32>& key : {make_descriptor(5).legacy_tls_key, make_descriptor(5).consensus_key}) {
@@ -46,22 +50,22 @@ TEST_P(SetChangeTest, AnIncreaseIsCappedAfterTheDecreasesFromVersion3) {
 }
 
 TEST_P(SetChangeTest, ARotatedValidatorIsAbsentUntilItIsSeenFromVersion3) {
+  const std::string new_address = "127.0.0.1:7000";
   join(5, 10'000);
   for (const int index : {2, 3}) {
     ValidatorDescriptor descriptor = make_descriptor(index);
-    descriptor.legacy_tls_key = make_descriptor(index + 10).legacy_tls_key;
+    descriptor.addresses.peer = new_address;
     EXPECT_EQ(run_request(index, UpdateDescriptor{descriptor}), "ok");
   }
   while (!chain.state.get_pending_epoch()) run_record(OracleReport{chain.time_ms, chain.prices}, make_consensus_key(2));
   chain.run_to_next_epoch();
-  ASSERT_EQ(chain.committee->find_validator(2)->legacy_tls_key, make_descriptor(12).legacy_tls_key);
+  ASSERT_EQ(chain.committee->find_validator(2)->addresses.peer, new_address);
   chain.absent = {2};
   chain.run_to_next_epoch();
-  EXPECT_EQ(chain.committee->find_validator(3)->legacy_tls_key,
-            make_descriptor(is_version_2() ? 13 : 3).legacy_tls_key);
+  EXPECT_EQ(chain.committee->find_validator(3)->addresses.peer == new_address, is_version_2());
 }
 
-INSTANTIATE_TEST_SUITE_P(Versions, SetChangeTest, testing::Values(2, 3));
+INSTANTIATE_TEST_SUITE_P(Versions, SetChangeTest, testing::Values(2, 3, 4));
 
 Genesis remove_tls_keys(Genesis genesis) {
   for (GenesisValidator& validator : genesis.validators) validator.descriptor.legacy_tls_key = {};

@@ -47,8 +47,7 @@ bool is_present(const Operator& entry, Height height) {
   return entry.last_seen_height + Staking::presence_blocks >= height;
 }
 
-Result<> check_key_proof(const ConsensusKeyProof& proof, const GenesisValidator& validator, ProtocolVersion version) {
-  if (version < key_proof_version) return make_error("protocol version {} has no such operation", version);
+Result<> check_key_proof(const ConsensusKeyProof& proof, const GenesisValidator& validator) {
   const Hash digest = compute_possession_hash(proof.chain_name, validator);
   if (crypto::verify_signature(validator.descriptor.consensus_key, digest, proof.signature)) return {};
   return make_error("the proof of possession of consensus_key is invalid");
@@ -116,7 +115,6 @@ Result<> Staking::check_descriptor(const Operator& owner, const ValidatorDescrip
 Result<> Staking::check_new_descriptor(const Operator& owner, const ValidatorDescriptor& descriptor,
                                        const Committee& committee) const {
   TUVALO_TRY(check_descriptor(owner, descriptor));
-  if (committee.get_version() < key_proof_version) return {};
   const auto shares_key = [&](const auto& other) { return other.consensus_key == descriptor.consensus_key; };
   for (const auto& [id, other] : operators_) {
     if (&other == &owner || other.status == ValidatorStatus::none) continue;
@@ -128,15 +126,12 @@ Result<> Staking::check_new_descriptor(const Operator& owner, const ValidatorDes
   return {};
 }
 
-Result<> Staking::apply(const PublicKey& key, const Join& join, StakingContext& context) {
-  if (context.committee.get_version() >= key_proof_version)
-    return make_error("consensus_key needs a proof of possession");
-  return add_candidate(key, join, context);
+Result<> Staking::apply(const PublicKey& /*key*/, const Join& /*join*/, StakingContext& /*context*/) {
+  return make_error("consensus_key needs a proof of possession");
 }
 
 Result<> Staking::apply(const PublicKey& key, const ProvenJoin& proven, StakingContext& context) {
-  TUVALO_TRY(check_key_proof(proven.proof, {proven.join.descriptor, key, proven.join.amount},
-                             context.committee.get_version()));
+  TUVALO_TRY(check_key_proof(proven.proof, {proven.join.descriptor, key, proven.join.amount}));
   return add_candidate(key, proven.join, context);
 }
 
@@ -185,15 +180,14 @@ Result<> Staking::apply(const PublicKey& key, const Leave& /*leave*/, StakingCon
 }
 
 Result<> Staking::apply(const PublicKey& key, const UpdateDescriptor& update, StakingContext& context) {
-  if (context.committee.get_version() >= key_proof_version &&
-      update.descriptor.consensus_key != get_operator(key).descriptor.consensus_key) {
+  if (update.descriptor.consensus_key != get_operator(key).descriptor.consensus_key) {
     return make_error("a new consensus_key needs a proof of possession");
   }
   return set_descriptor(key, update.descriptor, context);
 }
 
 Result<> Staking::apply(const PublicKey& key, const ProvenDescriptor& proven, StakingContext& context) {
-  TUVALO_TRY(check_key_proof(proven.proof, {proven.update.descriptor, key}, context.committee.get_version()));
+  TUVALO_TRY(check_key_proof(proven.proof, {proven.update.descriptor, key}));
   return set_descriptor(key, proven.update.descriptor, context);
 }
 
@@ -303,7 +297,7 @@ void Staking::jail_absent_validators(StakingContext& context) {
 }
 
 std::vector<ValidatorInfo> Staking::select_next_validators(const StakingContext& context) const {
-  SelectionInput input{.current = context.committee.get_validators(), .version = context.committee.get_version()};
+  SelectionInput input{.current = context.committee.get_validators()};
   for (const AccountId& id : operator_ids_) {
     const Operator& entry = operators_.at(id);
     if (entry.status == ValidatorStatus::active) {
@@ -355,7 +349,7 @@ void Staking::start_epoch(const Committee& previous, StakingContext& context) {
       if (previous_member == nullptr) {
         // A newcomer's absence is counted from here, but it is not present until it is seen.
         entry.last_seen_height = last_absent_height;
-      } else if (context.committee.get_version() >= 3 && has_new_identity(*previous_member, *member)) {
+      } else if (has_new_identity(*previous_member, *member)) {
         entry.last_seen_height = std::min(entry.last_seen_height, last_absent_height);
       }
     }

@@ -32,7 +32,8 @@ class Staking {
   void deposit(const protocol::AccountId& id, protocol::Stake amount, StakingContext& context);
 
   // `key` must name an operator. Each is one request; count_request() follows the ones that succeed.
-  [[nodiscard]] Result<> apply(const protocol::PublicKey& key, const protocol::Join& join, StakingContext& context);
+  [[nodiscard]] static Result<> apply(const protocol::PublicKey& key, const protocol::Join& join,
+                                      StakingContext& context);
   [[nodiscard]] Result<> apply(const protocol::PublicKey& key, const protocol::AddStake& add, StakingContext& context);
   [[nodiscard]] Result<> apply(const protocol::PublicKey& key, const protocol::Unbond& unbond, StakingContext& context);
   [[nodiscard]] Result<> apply(const protocol::PublicKey& key, const protocol::Leave& leave, StakingContext& context);

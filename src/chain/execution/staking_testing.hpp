@@ -55,7 +55,7 @@ class StakingTest : public testing::Test {
   // With the proof of the consensus key of `key_index`, if the chain's version needs one.
   Operation make_join(uint64_t index, uint64_t key_index, Stake amount) const {
     const ProvenJoin proven = make_proven_join(index, key_index, amount);
-    return chain.state.get_committee()->get_version() < key_proof_version ? Operation(proven.join) : Operation(proven);
+    return chain.state.get_committee()->get_version() < 3 ? Operation(proven.join) : Operation(proven);
   }
   void join(uint64_t index, uint64_t usd) {
     fund(index, static_cast<int64_t>(usd));

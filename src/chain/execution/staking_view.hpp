@@ -10,9 +10,6 @@ namespace tuvalo::execution {
 
 namespace enum_detail = protocol::enum_detail;
 
-// The first protocol version in which a new consensus key needs a protocol::ConsensusKeyProof.
-inline constexpr protocol::ProtocolVersion key_proof_version = 3;
-
 // Only an `active` validator is chosen for the next epoch.
 TUVALO_NAMED_ENUM(ValidatorStatus, none, candidate, active, jailed, left, slashed)
 

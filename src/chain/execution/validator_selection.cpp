@@ -98,11 +98,8 @@ std::vector<ValidatorInfo> select_validators(const SelectionInput& input) {
     members[member.index] = {member, std::ranges::count(input.present, member.index) > 0};
     members[member.index].info.legacy_tls_key = {};
   }
-  const bool is_version_1 = input.version == first_protocol_version;
-  const bool has_stakeless_entry =
-      !is_version_1 && std::ranges::any_of(input.requested, [&](const ValidatorInfo& requested) {
-        return !members.contains(requested.index);
-      });
+  const bool has_stakeless_entry = std::ranges::any_of(
+      input.requested, [&](const ValidatorInfo& requested) { return !members.contains(requested.index); });
   for (const ValidatorInfo& member : input.current) {
     if (std::ranges::count(input.requested, member.index, &ValidatorInfo::index) > 0) continue;
     // It waits for one epoch only, so a newcomer that never starts cannot hold it back.
@@ -110,22 +107,18 @@ std::vector<ValidatorInfo> select_validators(const SelectionInput& input) {
                                     concentrates_stake(members, member.index);
     if (!awaits_replacement) try_change(members, member.index, std::nullopt);
   }
-  const bool are_decreases_first = input.version >= 3;
-  if (are_decreases_first) update_stakes(members, input.requested);
+  update_stakes(members, input.requested);
   std::vector<ValidatorInfo> newcomers;
   for (const ValidatorInfo& requested : input.requested) {
     if (!members.contains(requested.index)) {
       newcomers.push_back(requested);
       continue;
     }
-    if (!are_decreases_first) update_stake(members, requested);
     update_descriptor(members, requested);
   }
-  Stake allowance(is_version_1 ? static_cast<uint64_t>(count_stake(members).total / 4) : 0);
   for (ValidatorInfo& newcomer : newcomers) {
-    if (is_version_1 && allowance.value == 0) break;
-    newcomer.stake = std::min(newcomer.stake, allowance);
-    if (try_change(members, newcomer.index, Member{newcomer})) allowance -= newcomer.stake;
+    newcomer.stake = Stake();
+    try_change(members, newcomer.index, Member{newcomer});
   }
   std::vector<ValidatorInfo> validators;
   for (auto& [index, member] : members) validators.push_back(std::move(member.info));

@@ -11,15 +11,13 @@ struct SelectionInput {
   std::vector<protocol::ValidatorInfo> requested;  // every active validator with its whole bond, ascending by index
   std::vector<protocol::ValidatorIndex> present;   // current members with a recent sign of life
   std::vector<protocol::ValidatorIndex> leaving;   // those that have asked to leave
-  protocol::ProtocolVersion version = protocol::latest_protocol_version;
 };
 
 // A validator is ready if it is present and keeps its keys and addresses. No increase takes one to a third of the
 // stake.
 //
 // A newcomer enters without stake, and gets it once it is present. Until then it may lack a safety record, which it can
-// get only from a chain that moves without it. In protocol version 1, newcomers share up to a fifth of the stake at
-// once.
+// get only from a chain that moves without it.
 std::vector<protocol::ValidatorInfo> select_validators(const SelectionInput& input);
 
 }  // namespace tuvalo::execution

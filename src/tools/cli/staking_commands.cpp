@@ -37,10 +37,6 @@ RequestOptions& add_request_options(Command& command) {
   return options;
 }
 
-Result<ProtocolVersion> fetch_protocol_version(ChainSession& session) {
-  return TUVALO_TRY(session.fetch_staking_view()).epoch.get_version();
-}
-
 // A failure of `command` from here on exits with 1 only if the request has no effect.
 Result<Height> submit_request(Command& command, ChainSession& session, const crypto::SigningKey& key,
                               const OperatorRequest& request) {
@@ -126,8 +122,7 @@ void add_join_command(Command& group) {
                         session.get_genesis().name);
     }
     if (validator.operator_key != operator_key) return make_error("{} names another operator key", path.string());
-    Join join{validator.descriptor, validator.stake};
-    if (TUVALO_TRY(fetch_protocol_version(session)) < execution::key_proof_version) return join;
+    const Join join{validator.descriptor, validator.stake};
     return ProvenJoin{join, {chain_name, descriptor.consensus_signature}};
   });
 }
@@ -192,8 +187,7 @@ void add_update_command(Command& group) {
             {changes.peer.value_or(old.addresses.peer), changes.sync.value_or(old.addresses.sync),
              changes.client.value_or(old.addresses.client), changes.http.value_or(old.addresses.http)}};
         if (updated == old) return make_error("the options change nothing");
-        if (updated.consensus_key == old.consensus_key ||
-            TUVALO_TRY(fetch_protocol_version(session)) < execution::key_proof_version) {
+        if (updated.consensus_key == old.consensus_key) {
           return UpdateDescriptor{updated};
         }
         if (!key) key = TUVALO_TRY(find_consensus_key(changes.request_options->key_directory, updated.consensus_key));

@@ -101,7 +101,7 @@ TEST_P(SignedSnapshotTest, OneHolderIsEnoughOnlyWithSignaturesOfMoreThanAThird) 
   EXPECT_TRUE(cluster.run_until(has_snapshot));
 }
 
-INSTANTIATE_TEST_SUITE_P(Versions, SignedSnapshotTest, testing::Values(2, 3));
+INSTANTIATE_TEST_SUITE_P(Versions, SignedSnapshotTest, testing::Values(2, 3, 4));
 
 }  // namespace
 }  // namespace tuvalo::ledger
