@@ -14,3 +14,5 @@ both.
 
 **Cost.** In that state it can be lower than what orders may use, because withdrawals have further limits. The reserve for another
 account's pending bankruptcy is not deducted.
+
+**Later.** The engine's view has the amount, and the guess is deleted ([G44](g44-unrealized-profit-ignores-funding.md)).

@@ -43,9 +43,14 @@ outcome". The second fails without the fix.
 
 **Cost.** About 20 requests after such an outage.
 
-## Still open
+## A cancel that was more than 7 minutes old
 
 An order that left the book without completing, in an update that is pruned, has its true fills and no status. It is `CANCELED` if the trader
 or the dead-man switch removed it, and `EXPIRED` if the exchange did. Both leave the same notes, used ids and open orders, and
-only the pruned update differs. A note for each cancel would multiply the public outputs, which are kept for ever. Expected to
-fail: `OutageTest.KnownIssueK3AnOrderThatWasCancelledInAGapHasNoStatus`.
+only the pruned update differs. A note for each cancel would multiply the public outputs, which are kept for ever.
+
+**Fix.** Validators keep updates by a byte budget and no longer for 8,192 blocks. The gateway fetches them as it does after a short absence.
+
+**Test.** `tests/gateway/gateway_long_absence.test.js` stays away for 13,000 blocks with the default settings. It fails on release 0.5.0.
+
+**Limit.** Past that budget the status is still `UNKNOWN`, and its query gets -1007.

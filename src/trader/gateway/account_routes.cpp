@@ -12,7 +12,6 @@ struct AccountQuery {
   const Markets& markets;
   const Market* market = nullptr;  // The one that the request names, if any.
   uint64_t now_ms = 0;
-  protocol::ProtocolVersion version = 0;
 };
 
 Route make_account_route(std::function<json::value(const AccountQuery&)> describe) {
@@ -21,10 +20,10 @@ Route make_account_route(std::function<json::value(const AccountQuery&)> describ
     TUVALO_TRY(services.account.get_markets()->find_symbol(parameters));
     services.account.read_account([=, &services](const ApiResult<AccountViewPtr>& view) {
       if (!view) return reply(tl::unexpected(view.error()));
-      services.query_runner.post([=, markets = services.account.get_markets(), now_ms = services.account.get_time_ms(),
-                                  version = services.account.get_protocol_version()] {
-        reply(describe({**view, *markets, *markets->find_symbol(parameters), now_ms, version}));
-      });
+      services.query_runner.post(
+          [=, markets = services.account.get_markets(), now_ms = services.account.get_time_ms()] {
+            reply(describe({**view, *markets, *markets->find_symbol(parameters), now_ms}));
+          });
     });
     return {};
   };
@@ -152,11 +151,10 @@ void add_account_routes(Routes& routes) {
     };
     const bool includes_unused = version == 2;
     add_route("positionRisk", [=](const AccountQuery& query) { return list_positions(query, includes_unused); });
-    add_route("balance", [](const AccountQuery& query) {
-      return json::array(1, describe_balance(query.view, query.markets, query.version, query.now_ms));
-    });
+    add_route("balance",
+              [](const AccountQuery& query) { return json::array(1, describe_balance(query.view, query.now_ms)); });
     add_route("account", [=](const AccountQuery& query) {
-      json::object account = describe_account(query.view, query.markets, query.version, query.now_ms);
+      json::object account = describe_account(query.view, query.now_ms);
       account["positions"] = list_positions(query, includes_unused);
       return account;
     });

@@ -14,18 +14,6 @@ std::string_view get_cause(const TradingEvent& event) {
   return std::holds_alternative<WriteOffEvent>(event) ? "INSURANCE_CLEAR" : "ORDER";
 }
 
-// From version 3, a cross position without a fresh mark or in a delisted market holds collateral back from new orders.
-// Of the view's amounts, only `withdrawable` excludes that collateral.
-Money compute_available_balance(const AccountView& account, const Markets& markets, ProtocolVersion version) {
-  const auto holds_collateral = [&](const PositionView& position) {
-    const MarketStatus& status = markets.get_market(position.market).status;
-    return position.size != Size() && position.mode == MarginMode::cross &&
-           (status.is_mark_stale || status.state != MarketState::trading);
-  };
-  if (version >= 3 && std::ranges::any_of(account.positions, holds_collateral)) return account.withdrawable;
-  return std::max(Money(0), account.cross_equity - account.initial_margin);
-}
-
 // The margin balance is net of unsettled funding, and clients expect it to equal the wallet balance plus these profits.
 Money compute_net_profit(const PositionView& position) { return position.unrealized_pnl - position.unsettled_funding; }
 
@@ -33,18 +21,6 @@ Money compute_cross_balance(const AccountView& account) {
   Money balance = account.balance;
   for (const PositionView& position : account.positions) balance += -position.isolated_margin;
   return balance;
-}
-
-// The part of the initial margin that open orders do not cause.
-Money compute_position_margin(const PositionView& position, const Market& market) {
-  const __int128 notional = std::abs(compute_notional(position.mark_price, position.size, market).value);
-  const int64_t leverage = std::max<int64_t>(position.leverage, 1);
-  __int128 margin = (notional + leverage - 1) / leverage;
-  for (const MarginTier& tier : market.parameters.tiers) {
-    if (notional >= tier.notional_floor.value)
-      margin = std::max(margin, (notional * tier.initial_margin_bps + bps_scale - 1) / bps_scale);
-  }
-  return Money(static_cast<int64_t>(std::min<__int128>(margin, position.initial_margin.value)));
 }
 
 json::object describe_balance_change(const BalanceChange& change, const Markets& markets) {
@@ -205,14 +181,13 @@ json::object describe_income(const Income& income, const Market& market) {
           {"tradeId", income.trade_id != 0 ? std::to_string(income.trade_id) : ""}};
 }
 
-json::object describe_balance(const AccountView& account, const Markets& markets, protocol::ProtocolVersion version,
-                              uint64_t now_ms) {
+json::object describe_balance(const AccountView& account, uint64_t now_ms) {
   Money initial_margin;
   Money position_margin;
   Money maintenance_margin;
   for (const PositionView& position : account.positions) {
     initial_margin += position.initial_margin;
-    position_margin += compute_position_margin(position, markets.get_market(position.market));
+    position_margin += position.position_initial_margin;
     maintenance_margin += position.maintenance_margin;
   }
   return {{"asset", settlement_asset},
@@ -229,7 +204,7 @@ json::object describe_balance(const AccountView& account, const Markets& markets
           {"maintMargin", format_money(maintenance_margin)},
           {"crossMarginBalance", format_money(account.cross_equity)},
           {"crossMaintMargin", format_money(account.maintenance_margin)},
-          {"availableBalance", format_money(compute_available_balance(account, markets, version))},
+          {"availableBalance", format_money(account.available)},
           {"maxWithdrawAmount", format_money(account.withdrawable)},
           {"marginAvailable", true},
           {"updateTime", now_ms}};
@@ -246,9 +221,8 @@ json::object describe_account_settings() {
           {"updateTime", 0}};
 }
 
-json::object describe_account(const AccountView& account, const Markets& markets, protocol::ProtocolVersion version,
-                              uint64_t now_ms) {
-  const json::object balance = describe_balance(account, markets, version, now_ms);
+json::object describe_account(const AccountView& account, uint64_t now_ms) {
+  const json::object balance = describe_balance(account, now_ms);
   json::object object = describe_account_settings();
   // There is one asset, so each total is that asset's value.
   for (const std::string_view name :
@@ -271,7 +245,7 @@ json::object describe_symbol_settings(const PositionView& position, const Market
 
 json::object describe_position(const PositionView& position, const Market& market, uint64_t now_ms) {
   const bool is_isolated = position.mode == MarginMode::isolated;
-  const Money position_margin = compute_position_margin(position, market);
+  const Money position_margin = position.position_initial_margin;
   return {
       {"symbol", market.parameters.name},
       {"positionSide", "BOTH"},

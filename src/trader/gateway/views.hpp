@@ -45,10 +45,8 @@ const char* format_income_type(IncomeType type);
 json::object describe_income(const Income& income, const Market& market);
 json::object describe_account_settings();
 // Without its positions.
-json::object describe_account(const protocol::AccountView& account, const Markets& markets,
-                              protocol::ProtocolVersion version, uint64_t now_ms);
-json::object describe_balance(const protocol::AccountView& account, const Markets& markets,
-                              protocol::ProtocolVersion version, uint64_t now_ms);
+json::object describe_account(const protocol::AccountView& account, uint64_t now_ms);
+json::object describe_balance(const protocol::AccountView& account, uint64_t now_ms);
 json::object describe_position(const protocol::PositionView& position, const Market& market, uint64_t now_ms);
 json::object describe_symbol_settings(const protocol::PositionView& position, const Market& market);
 
