@@ -136,7 +136,7 @@ test("status is degraded by a voting validator with a wrong clock or incomplete 
   chain.validators = [{ ...chain.validators[0], http_address: address }];
 
   const cases = [
-    [{}, 0, new RegExp(`${healthy.release} +3 +from 1\\n`)],
+    [{}, 0, new RegExp(`${healthy.release} +${healthy.supported_protocol_version} +from 1\\n`)],
     [{ is_clock_synchronized: false, clock_offset_ms: -3_000 }, 3, /clock offset -3000 ms/],
     [{ is_backfilling: true }, 3, /fetching history/],
     [{ missing_history_blocks: 40, history_start_height: 41 }, 3, /from 41 +lacks 40 blocks of history/],

@@ -64,7 +64,11 @@ export class SdkDriver {
 
   #submitAction({ kind, market, order, orderId: clientOrderId, price, totalSize, scope, timeoutMs, amount }) {
     const { trader } = this;
-    if (kind === "place") return trader.placeOrder({ ...order, clientOrderId });
+    if (kind === "place") {
+      const request = { ...order, clientOrderId };
+      delete request.number;
+      return trader.placeOrder(request);
+    }
     if (kind === "cancel") return trader.cancelOrder({ clientOrderId, market });
     if (kind === "amend") return trader.amendOrder({ clientOrderId, market, price, totalSize });
     if (kind === "cancelAll") return trader.submitOperation({ kind, market, scope });
