@@ -22,7 +22,16 @@ An `Order` fills its cache line, so "entered in this block" is a bit vector by o
 
 A market may visit 64 orders, and then what is left of 16,384 shared ones, up to 4,096. A side that runs out counts as zero, as a thin side does. So no arrangement of orders gives an instant more than its duration. It can only suppress the premium of a market that needs more than 64 orders, and that takes 16,384 orders priced through the mark, where the old limit took 4,096. A market whose best quotes straddle the mark visits nothing.
 
-MEASUREMENTS
+`exchange_bench`'s `measure_premiums` times a whole block without actions, with 120 markets whose bids are all above the mark. Three runs, on one core of a 32-core virtual machine with a load average near 100:
+
+| Bids in each impact price | Time per block |
+|---|---|
+| None above the mark | 8 µs |
+| 5 | 96-99 µs |
+| 100 | 2.7-3.5 ms |
+| 4,096, so the budget of 24,064 visits runs out | 6.2-6.9 ms |
+
+A visit costs about 270 ns, most of it presumably the simulated fill. The old rule paid this once in 100 blocks, and up to 491,520 visits then. So books of many small orders that are all priced through the mark now cost up to 7% of a 50 ms block at 100 orders each, and 14% at the limit. The next step, if a profile shows it, is to skip the simulation for an owner who is far above its initial margin.
 
 ## What remains
 

@@ -65,10 +65,11 @@ class RandomAccount : public TestVenue {
                            : trade(maker, trader, lots, start_price, market);
   }
 
+  // A premium of -5 ticks would give a rate of zero.
   void accrue_funding() {
     for (MarketId market = 0; market < probe_market; ++market) {
       const int64_t sign = source.pick({1, -1});
-      place(maker, sign, start_price + sign * source.draw(1, 900), market);
+      place(maker, sign, start_price + sign * source.draw(10, 900), market);
     }
     while (time_ms <= funding_interval_ms) {
       advance_block(100'000);

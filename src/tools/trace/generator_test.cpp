@@ -135,7 +135,7 @@ TEST(Generator, CascadeHasTheSameStateHashEverywhere) {
   const auto source = make_workload({Profile::cascade, 2'000, 20, 1, 10'000'000, {{0, 10'000}}}).value();
   const ReplayReport report = replay_source(*source, {}).value();
   EXPECT_GE(report.refusal_counts.size(), 2);
-  EXPECT_EQ(to_hex(report.state_hash), "7bab915d67bfe791273dee8d9f5514b402b403705fa0899dd295aaeb696e1822");
+  EXPECT_EQ(to_hex(report.state_hash), "970ef555b17f4faf0fb01f9ddff743a1de6be68401832e1fb7eb3af3ea1ebe52");
 }
 
 TEST(Generator, InvalidOptionsAreNamed) {
