@@ -11,7 +11,9 @@ namespace tuvalo::observer {
 
 class HistoryFile {
  public:
-  // Creates the file if it is missing. Call it first, and again to replace a file that was removed.
+  explicit HistoryFile(storage::FilePtr file = nullptr) : file_(std::move(file)) {}
+
+  // Replaces the open file, if any, with the one at `path`, which it creates if it is missing.
   [[nodiscard]] storage::StorageResult<> open(const storage::Path& path);
   bool is_at_path() const { return file_.load()->is_at_path(); }
 

@@ -138,6 +138,8 @@ class ForeignFileTest : public LostFileTest {};
 
 TEST_P(ForeignFileTest, IsNoticedAndRepairedOnALiveChain) {
   TestCluster other(70);
+  // With the same seeds and orders, its outputs would equal those of this chain.
+  other.chain.first_trading_height = Height(100);
   other.run_to_height(70);
   cluster.run_to_height(800);
   const Bytes contents = other.validators[3].disk->read_file(path).value();
