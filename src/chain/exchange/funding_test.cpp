@@ -14,7 +14,7 @@ class Premium : public VenueTest {
  public:
   void advance_live_block(uint64_t elapsed_ms) {
     advance_block(elapsed_ms);
-    for (MarketId id = 0; id < exchange.get_market_count(); ++id) set_price(mark, id);
+    for (size_t id = 0; id < exchange.get_market_count(); ++id) set_price(mark, id);
   }
 
   // Runs blocks of `block_ms` to the end of the hour. `act` sends each block's actions.
