@@ -138,11 +138,16 @@ class ForeignFileTest : public LostFileTest {};
 
 TEST_P(ForeignFileTest, IsNoticedAndRepairedOnALiveChain) {
   TestCluster other(70);
-  // With the same seeds and orders, its outputs would equal those of this chain.
-  other.chain.first_trading_height = Height(100);
   other.run_to_height(70);
+  // Test chains share their epoch secrets, and so their outputs.
+  storage::MemoryFileSystem shifted_disk;
+  const auto shifted = storage::ResultStore::open(shifted_disk, {"/data/results", {}, 32}).value();
+  for (Height height(32); height < Height(64); ++height) {
+    const execution::BlockResult& next = other.chain.get_result(height + 1);
+    ASSERT_TRUE(shifted->put_outputs(height, encode(next.public_result), next.outputs));
+  }
   cluster.run_to_height(800);
-  const Bytes contents = other.validators[3].disk->read_file(path).value();
+  const Bytes contents = (GetParam() == "outputs" ? shifted_disk : *other.validators[3].disk).read_file(path).value();
   expect_repair([&] { ASSERT_TRUE(validator.disk->replace_file(path, contents)); });
 }
 
