@@ -62,9 +62,9 @@ class FormatSamplesTest : public testing::Test {
 };
 
 // Two accounts with a position each, and one resting order.
-Bytes make_snapshot() {
+Bytes make_snapshot(protocol::ProtocolVersion version) {
   using namespace protocol;
-  execution::ExecutedChain chain(execution::make_test_genesis(), 2);
+  execution::ExecutedChain chain(execution::make_test_genesis(), version);
   const std::array traders{chain.add_trader(0), chain.add_trader(1)};
   chain.run_blocks(20);
   chain.submit(traders[0], TradingAction(PlaceOrder{1, 0, Side::sell, execution::test_price, Size(5)}));
@@ -74,13 +74,16 @@ Bytes make_snapshot() {
 }
 
 TEST_F(FormatSamplesTest, SnapshotOpens) {
-  const Bytes bytes = read_sample("snapshot", make_snapshot);
-  const auto checkpoint = require_value(decode<std::shared_ptr<ledger::Checkpoint>>(bytes));
-  EXPECT_EQ(checkpoint->state.get_height(), checkpoint->block->height);
-  EXPECT_EQ(checkpoint->settler.get_height(), checkpoint->block->height);
-  const auto seller = checkpoint->state.get_account_view(execution::make_trader(0).get_account_id()).value();
-  EXPECT_EQ(seller.positions.at(0).size, protocol::Size(-2));
-  EXPECT_EQ(seller.open_orders.size(), 1);
+  for (const auto& [name, version] : {std::pair("snapshot", 2), std::pair("snapshot-4", 4)}) {
+    SCOPED_TRACE(name);
+    const Bytes bytes = read_sample(name, std::bind_front(make_snapshot, version));
+    const auto checkpoint = require_value(decode<std::shared_ptr<ledger::Checkpoint>>(bytes));
+    EXPECT_EQ(checkpoint->state.get_height(), checkpoint->block->height);
+    EXPECT_EQ(checkpoint->settler.get_height(), checkpoint->block->height);
+    const auto seller = checkpoint->state.get_account_view(execution::make_trader(0).get_account_id()).value();
+    EXPECT_EQ(seller.positions.at(0).size, protocol::Size(-2));
+    EXPECT_EQ(seller.open_orders.size(), 1);
+  }
 }
 
 TEST_F(FormatSamplesTest, SnapshotOfFormat2KeepsAWaitingActionAndDepositContents) {

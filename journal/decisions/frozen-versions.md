@@ -70,3 +70,16 @@ Its version 1 orders are entries, so the sample of 0.3.0 is what covers masked e
 Version 3 pads every block, and each validator stores 35 KB of encrypted updates for it. The script of 0.4.0 therefore gave 23.8 MB for 147 blocks. A devnet needs 49 blocks
 before its first order, and 88 blocks took 14.6 MB. With the updates of two validators removed, as retention would, 90 blocks take 9.3 MB. Two runs of three
 missed the moment between lock and finality, so the script now fails unless a block was in flight.
+
+## Measurements
+
+Four validators on loopback, proof profile `none`, on four cores of a busy 32-core host. Each row is one run per case.
+
+| Case | Result |
+|---|---|
+| 32 recorded chains like the sample, not committed | Every root and state hash matched, and every state migrated |
+| One of 2,000 traders and 344,000 outcomes, with 6,100 liquidation fills | Every root and state hash matched |
+| 0.5.0 killed under 300 orders/s, eight seeds, with lagging and late validators and observers | Version 4 after 0.7 to 3.1 s; no root changed, and nobody was jailed |
+| 0.5.0 and a gateway killed while a bot sends named orders, four runs | After a retry of every name, each had filled exactly once |
+
+The tests that ran over versions 2 and 3 kept passing after the freeze, but only reached the frozen library, so the live code's rules of version 3 had silently lost their tests. They now also run version 4.

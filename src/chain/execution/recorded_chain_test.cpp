@@ -162,5 +162,22 @@ TEST_F(RecordedChainTest, TheChainContinuesOnTheLiveRulesFromEachVersion) {
   }
 }
 
+TEST(FrozenInputs, ADeferredActionOfVersion4IsStoredAsMalformed) {
+  ExecutedChain chain(make_test_genesis(), last_frozen_version);
+  const crypto::TraderKeys trader = chain.add_trader(0);
+  const OrderId id = chain.submit(trader, SetDeadManSwitch{.timeout_ms = 1'000, .scope = DeadManScope::all});
+  chain.run_blocks(1);
+  EXPECT_EQ(chain.get_outcomes(id), "malformed_action");
+
+  chain.run_blocks(min_epoch_blocks);
+  chain.dealer_version = latest_protocol_version;
+  const OrderId deferred_id = chain.submit(trader, SetDeadManSwitch{.timeout_ms = 1'000, .scope = DeadManScope::all});
+  chain.arrival_ranks.carried.append(deferred_rank);
+  ASSERT_EQ(chain.run_order(deferred_id), "");
+  chain.run_block();
+  ASSERT_FALSE(chain.state.is_frozen());
+  EXPECT_EQ(chain.get_outcomes(deferred_id), "malformed_action");
+}
+
 }  // namespace
 }  // namespace tuvalo::execution

@@ -1,8 +1,25 @@
 #include "frozen/execution/input_filter.hpp"
 
+#include <boost/pfr/tuple_size.hpp>
+
 namespace tuvalo::frozen {
 
 using namespace protocol;
+
+namespace {
+
+template <class... Types>
+constexpr size_t field_count = (boost::pfr::tuple_size_v<Types> + ...);
+
+// If one of these fails, an input has gained a field. Reject its new values below, and then update the count.
+static_assert(field_count<Action, Expiry, Register, AccountAction, StreamPosition, AuthorizeKey, RevokeKey, Withdraw> ==
+              18);
+static_assert(field_count<PlaceOrder, CancelOrder, ModifyOrder, AmendOrder, CancelAll, SetDeadManSwitch, SetLeverage,
+                          SetMarginMode, TransferIsolatedMargin> == 32);
+static_assert(field_count<OracleReport, Deposit, OperatorRequest, ValidatorDescriptor, MarketParameters, MarginTier,
+                          ChainParameters, SetMarketState, ChangeMarket> == 47);
+
+}  // namespace
 
 bool exists_in_version_3(const Action& action) {
   const auto* body = std::get_if<AccountAction>(&action.body);
