@@ -19,6 +19,7 @@ nowhere else, so without the timeout a blocked port would halt a rolling install
 
 
 **Closed** with protocol version 4, which speaks to no earlier release. The timeout, the detection of 0.4.0's greeting and `set_peer_unreachable` are deleted, so only an answer clears a peer.
-`StoredData/SilentPeers.AreNotTrustedUntilTheyAnswerTheForkCheck` (sync ports open and blocked) succeeds the expected failure, and `ForkCheck.APeerIsClearedOnlyByItsAnswer` the ledger's test.
+`StoredData/SilentPeers.AreNotTrustedUntilTheyAnswerTheForkCheck` (sync ports open and blocked) succeeds the expected failure, and `ForkCheck.APeerIsClearedOnlyByItsAnswer` the ledger's test. The old trigger, a greeting of
+release 0.4.0, is now refused before any message is read (`SupportedVersion.AMismatchNamesBothVersions`, `PeerMeshTest.FramesOfAPeerThatStatesNoVersionAreIgnored`).
 
 **Cost.** A restart takes one more round trip, and up to 300 ms more toward a peer that has not met the validator since its own start.
