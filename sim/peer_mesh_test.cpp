@@ -122,6 +122,13 @@ TEST_F(PeerMeshTest, PeersThatRotateTheirKeysStayConnectedAndReconnect) {
   EXPECT_THAT(suspected_peers, testing::IsEmpty());
 }
 
+TEST_F(PeerMeshTest, AMemberThatNamesAnothersAddressAndRetiredKeyDisplacesNoConnection) {
+  validators[2] = {.index = 2, .consensus_key = validators[1].consensus_key, .addresses = validators[1].addresses};
+  validators[1].consensus_key = make_key(1, 1).get_public_key();
+  meshes.front().set_peers(validators);
+  EXPECT_FALSE(scheduler.run_until([&] { return meshes.front().get_connected_count() != host_count - 2; }, 10s));
+}
+
 TEST_F(PeerMeshTest, APeerWhoseKeyChangedInJailConnects) {
   std::vector<protocol::ValidatorInfo> others = validators;
   others.erase(others.begin() + 1);

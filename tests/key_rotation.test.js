@@ -95,21 +95,33 @@ test("V45: a validator has no TLS key that another could name", async (context) 
   await assert.rejects(runUpdate(devnet, 0, validators[0], "--tls-key", "ab".repeat(32)), /--tls-key/);
 });
 
-test("V45: a member that names another's present or retired key cannot halt the chain", async (context) => {
-  const { devnet, validators } = await startDevnet(context, "--epoch-blocks", 50, "--stakes", "5,28,27,20,20");
-  const claimKey = (...options) => runUpdate(devnet, 0, validators[1], ...options);
-  const retiredKey = (await fetchOperator(validators[1], 3)).consensus_key;
-  const presentKey = await startRotation(devnet, validators[3]);
-  for (const key of [retiredKey, presentKey]) await assert.rejects(claimKey("--consensus-key", key));
-  // Here the member has even got the secret keys.
-  await assert.rejects(claimKey("--consensus-key-file", getPath(devnet, 3, "next-keys/consensus.key")), /belongs to/);
-  await claimKey("--consensus-key-file", getPath(devnet, 3, "keys/consensus.key"));
-  await waitUntil("it is in force", async () => (await fetchOperator(validators[1], 0))?.consensus_key === retiredKey);
-  // The remaining stake is a quorum only if validator 3 reconnects and votes as itself.
-  for (const index of [0, 3, 4]) await devnet.runCommand("down", "--validator", index);
-  await devnet.runCommand("start", "--validator", 3);
-  await waitForBlocks(validators[1]);
-});
+for (const [stakes, claimant, victim, bystander] of [
+  ["5,28,27,20,20", 0, 3, 4],
+  ["20,28,27,20,5", 4, 0, 3],
+]) {
+  test(`V45: member ${claimant} cannot halt the chain by naming member ${victim}'s present or retired key`, async (context) => {
+    const { devnet, validators } = await startDevnet(context, "--epoch-blocks", 50, "--stakes", stakes);
+    const server = validators[1];
+    const claimKey = (...options) => runUpdate(devnet, claimant, server, ...options);
+    const retiredKey = (await fetchOperator(server, victim)).consensus_key;
+    const presentKey = await startRotation(devnet, validators[victim]);
+    for (const key of [retiredKey, presentKey]) await assert.rejects(claimKey("--consensus-key", key));
+    // Here the claimant has even got the secret keys.
+    const claimFile = (path) => claimKey("--consensus-key-file", getPath(devnet, victim, path));
+    await assert.rejects(claimFile("next-keys/consensus.key"), /belongs to/);
+    await claimFile("keys/consensus.key");
+    await waitUntil(
+      "it is in force",
+      async () => (await fetchOperator(server, claimant))?.consensus_key === retiredKey,
+    );
+    // The remaining stake is a quorum only if the victim reconnects, and signs votes and results as itself.
+    for (const index of [claimant, victim, bystander]) await devnet.runCommand("down", "--validator", index);
+    await devnet.runCommand("start", "--validator", victim);
+    const fetchEpoch = async () => (await fetchJson(`${server.http_url}/v1/status`)).epoch;
+    const epoch = await fetchEpoch();
+    await waitUntil("two epochs have ended", async () => (await fetchEpoch()) >= epoch + 2);
+  });
+}
 
 test("traders and a validator with an empty disk connect with the genesis after every key is rotated", async (context) => {
   const { devnet, validators } = await startDevnet(context, "--epoch-blocks", 50);

@@ -11,10 +11,13 @@ separately. V12, V13, V21 to V23, V27, V29, V35 and K32 came from the same cause
 **Fix.** A validator has no TLS key in the chain's state any more: see [one identity per validator](../decisions/one-identity-per-validator.md).
 
 The same attack with a retired *consensus* key needs its secret, because a new consensus key signs its request. With that secret, it still worked on a node
-that had not removed the old key from its configuration: `find_identity` took the first member that named any of its keys. It now takes the newest key.
+that had not removed the old key from its configuration. Consensus, the ledger, the ingress and the node each chose the node's own key by another rule. All now call
+`find_own_member`, which takes the newest key. A dialler applies the same rule to a certificate, so naming the victim's address too displaces no connection.
 
-**Tests.** In `tests/key_rotation.test.js`, "V45: a validator has no TLS key that another could name" and "V45: a member that names another's present or retired key
-cannot halt the chain". Both fail on 0.5.0. The second has the tester's stakes, and restarts validators so that the victim's vote is needed. `SingleIdentityTest` covers the state.
+The first fix changed only one of the four rules, and its test passed on 0.5.0: it had one order of indexes, and waited only for blocks, whose results need a third of stake.
+
+**Tests.** The three tests named "V45" in `tests/key_rotation.test.js` fail on 0.5.0. Two have the tester's stakes, restart validators so that the victim's signatures are needed,
+and wait for two epochs. `SingleIdentityTest` covers the state, and `PeerMeshTest.AMemberThatNamesAnothersAddress*` the dialler.
 
 **The tester's script** cannot be set up any more: `stake update` has no `--tls-key`, and `/v1/staking` no `tls_key`. The same holds for the scripts of the
 earlier TLS bugs.

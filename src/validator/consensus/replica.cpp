@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "protocol/own_member.hpp"
 #include "util/overloaded.hpp"
 
 namespace tuvalo::consensus {
@@ -219,11 +220,9 @@ void Replica::add_committee(const CommitteePtr& committee) {
 void Replica::enter_epoch(CommitteePtr committee) {
   EpochState& state = epoch_.emplace(std::move(committee), checker_);
   const Epoch epoch = get_epoch();
-  for (const protocol::ValidatorInfo& validator : get_committee().get_validators()) {
-    const auto key = std::ranges::find(keys_, validator.consensus_key, &crypto::SigningKey::get_public_key);
-    if (key == keys_.end()) continue;
-    state.own_index = validator.index;
-    state.key = &*key;
+  if (const auto member = protocol::find_own_member(get_committee().get_validators(), keys_)) {
+    state.own_index = member->index;
+    state.key = member->key;
   }
   const BlockPtr& finalized = finalizer_.get_newest_block();
   if (get_finalized_round() == Round()) state.start_hash = finalized->hash;

@@ -1,5 +1,7 @@
 #include "ingress/server.hpp"
 
+#include "protocol/own_member.hpp"
+
 namespace tuvalo::ingress {
 namespace {
 
@@ -68,10 +70,8 @@ protocol::ProvenUpdates to_proven_updates(CertifiedUpdate certified) {
 const crypto::SigningKey* find_signing_key(std::span<const crypto::SigningKey> keys,
                                            std::span<const protocol::EpochProof> epoch_proofs, protocol::Epoch epoch) {
   if (epoch.value == 0 || epoch.value > epoch_proofs.size()) return nullptr;
-  const auto& validators = epoch_proofs[epoch.value - 1].info.validators;
-  const auto found = std::ranges::find_first_of(keys, validators, {}, &crypto::SigningKey::get_public_key,
-                                                &protocol::ValidatorInfo::consensus_key);
-  return found != keys.end() ? &*found : nullptr;
+  const auto member = protocol::find_own_member(epoch_proofs[epoch.value - 1].info.validators, keys);
+  return member ? member->key : nullptr;
 }
 
 }  // namespace

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "protocol/own_member.hpp"
+
 namespace tuvalo::ledger {
 
 void Context::report_fatal_error(const Error& error) {
@@ -30,12 +32,8 @@ void Context::send_messages(catch_up::Outbox outbox) {
 }
 
 std::optional<Member> Context::find_member(const protocol::Committee& committee) const {
-  for (const crypto::SigningKey& key : options.keys) {
-    const auto found =
-        std::ranges::find(committee.get_validators(), key.get_public_key(), &protocol::ValidatorInfo::consensus_key);
-    if (found != committee.get_validators().end()) return Member{found->index, &key};
-  }
-  return std::nullopt;
+  const auto member = protocol::find_own_member(committee.get_validators(), options.keys);
+  return member ? std::optional(Member{member->index, member->key}) : std::nullopt;
 }
 
 }  // namespace tuvalo::ledger

@@ -1,12 +1,11 @@
 // What the services of one validator share. Unless stated otherwise, a service is used on the core loop alone.
 #pragma once
 
-#include <ranges>
-
 #include "health/peer_health.hpp"
 #include "ledger/ledger.hpp"
 #include "node/metrics.hpp"
 #include "node/validator_config.hpp"
+#include "protocol/own_member.hpp"
 #include "transport/peer_transport.hpp"
 
 namespace tuvalo::node {
@@ -21,14 +20,9 @@ struct Identity {
   bool is_member() const { return index != no_index; }
 };
 
-// `keys` are ordered from the oldest to the newest. The newest wins, so nobody gains by naming a retired one.
 inline Identity find_identity(const protocol::Committee& committee, const std::vector<crypto::SigningKey>& keys) {
-  for (const crypto::SigningKey& key : std::views::reverse(keys)) {
-    const auto& validators = committee.get_validators();
-    const auto found = std::ranges::find(validators, key.get_public_key(), &protocol::ValidatorInfo::consensus_key);
-    if (found != validators.end()) return {found->index, key};
-  }
-  return {Identity::no_index, keys.front()};
+  const auto member = protocol::find_own_member(committee.get_validators(), keys);
+  return member ? Identity{member->index, *member->key} : Identity{Identity::no_index, keys.front()};
 }
 
 struct ValidatorContext {

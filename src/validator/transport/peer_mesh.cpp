@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 #include "protocol/supported_version.hpp"
 
 namespace tuvalo::transport {
@@ -44,10 +46,12 @@ void PeerMesh::accept(protocol::ValidatorIndex index, const protocol::PublicKey&
   found->second.candidate = connection;
 }
 
-void PeerMesh::set_peers(const std::vector<protocol::ValidatorInfo>& validators) {
+void PeerMesh::set_peers(const std::vector<protocol::ValidatorInfo>& validators, size_t shard, size_t shard_count) {
+  const auto keys = std::views::transform(validators, &protocol::ValidatorInfo::consensus_key);
+  validator_keys_ = std::make_shared<const std::set<protocol::PublicKey>>(keys.begin(), keys.end());
   for (auto& [index, peer] : peers_) peer.is_member = false;
   for (const protocol::ValidatorInfo& validator : validators) {
-    if (options_.issuer->has_key(validator.consensus_key)) continue;
+    if (validator.index % shard_count != shard || options_.issuer->has_key(validator.consensus_key)) continue;
     const auto [entry, is_new] = peers_.try_emplace(validator.index);
     Peer& peer = entry->second;
     peer.index = validator.index;
@@ -78,35 +82,42 @@ void PeerMesh::dial(Peer& peer) {
   peer.skipped_dial_count = 0;
   if (!peer.address) return;
   ++open_dial_count_;
-  // The peer's key may change during the handshake, so on_dialled() checks the certificate.
-  loop_.get_network().connect({*peer.address, net::accept_any_certificate, options_.issuer->get_identity(),
-                               peer_connection_limits, dial_timeout},
-                              [this, &peer, start_time = clock_.get_now()](Result<net::ConnectionPtr> dialled) {
-                                --open_dial_count_;
-                                if (!dialled)
-                                  return spdlog::debug("cannot reach validator {}: {}", peer.index,
-                                                       dialled.error().message);
-                                if (start_time >= peer.dial_time) {
-                                  peer.dial_time = start_time;
-                                  peer.dial_duration = clock_.get_now() - start_time;
-                                }
-                                if (peer.is_member && !peer.connection) on_dialled(peer, *dialled);
-                              });
+  const auto findings = std::make_shared<DialFindings>();
+  loop_.get_network().connect(
+      {*peer.address, make_server_check(peer, findings), options_.issuer->get_identity(), peer_connection_limits,
+       dial_timeout},
+      [this, &peer, findings, key = peer.key, start_time = clock_.get_now()](Result<net::ConnectionPtr> dialled) {
+        --open_dial_count_;
+        if (findings->is_later_epoch_suspected) options_.on_later_epoch_suspected(peer.index);
+        if (!dialled && findings->is_refused) return log_refusal(peer, dialled.error().message);
+        if (!dialled) return spdlog::debug("cannot reach validator {}: {}", peer.index, dialled.error().message);
+        if (start_time >= peer.dial_time) {
+          peer.dial_time = start_time;
+          peer.dial_duration = clock_.get_now() - start_time;
+        }
+        if (!peer.is_member || peer.key != key || peer.connection) return;
+        start_reading(peer, *dialled);
+        set_connection(peer, *dialled);
+        peer.connection->send(protocol::make_version_greeting());
+      });
 }
 
-void PeerMesh::on_dialled(Peer& peer, const net::ConnectionPtr& connection) {
-  const net::IdentityIssuer& issuer = *options_.issuer;
-  const net::TlsCertificate& certificate = *connection->get_peer_certificate();
-  const Result<> verdict =
-      net::verify_endorsement(certificate, issuer.get_scope(), peer.key, issuer.get_check_time_ms());
-  if (const auto endorsement = net::read_endorsement(certificate);
-      endorsement && (!verdict || issuer.is_behind(*endorsement))) {
-    options_.on_later_epoch_suspected(peer.index);
-  }
-  if (!verdict) return log_refusal(peer, verdict.error().message);
-  start_reading(peer, connection);
-  set_connection(peer, connection);
-  connection->send(protocol::make_version_greeting());
+// A member may name another's address. The handshake must then fail, or it would displace that validator's connection.
+net::CertificateCheck PeerMesh::make_server_check(const Peer& peer, std::shared_ptr<DialFindings> findings) const {
+  return [issuer = options_.issuer, keys = validator_keys_, key = peer.key,
+          findings = std::move(findings)](const net::TlsCertificate& certificate) -> Result<> {
+    findings->is_refused = true;
+    const net::Endorsement endorsement = TUVALO_TRY(net::read_endorsement(certificate));
+    const auto is_validator = [&](const protocol::PublicKey& signer) { return keys->contains(signer); };
+    const protocol::PublicKey& newest_key = endorsement.signers.front().key;
+    const auto signer = std::ranges::find_if(endorsement.signers, is_validator, &net::Endorsement::Signer::key);
+    findings->is_later_epoch_suspected = signer == endorsement.signers.end() || issuer->is_behind(endorsement);
+    if (signer == endorsement.signers.end() || signer->key != key)
+      return make_error("the TLS certificate names consensus key {}, expected {}", to_hex(newest_key), to_hex(key));
+    TUVALO_TRY(net::verify_endorsement(certificate, issuer->get_scope(), key, issuer->get_check_time_ms()));
+    findings->is_refused = false;
+    return {};
+  };
 }
 
 void PeerMesh::log_refusal(Peer& peer, std::string_view cause) {

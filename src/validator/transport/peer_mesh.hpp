@@ -7,6 +7,7 @@
 
 #include <atomic>
 #include <map>
+#include <set>
 
 #include "net/coalesced_task.hpp"
 #include "net/endorsement.hpp"
@@ -61,8 +62,8 @@ class PeerMesh {
 
   // Takes a connection that validator `index` has dialled, and on which it has proven `key`.
   void accept(protocol::ValidatorIndex index, const protocol::PublicKey& key, const net::ConnectionPtr& connection);
-  // This validator may be among them.
-  void set_peers(const std::vector<protocol::ValidatorInfo>& validators);
+  // This validator may be among them. The mesh connects to those whose index is `shard` modulo `shard_count`.
+  void set_peers(const std::vector<protocol::ValidatorInfo>& validators, size_t shard = 0, size_t shard_count = 1);
 
   void send(std::span<const protocol::ValidatorIndex> recipients, const net::SharedFrame& frame, bool is_deferrable);
   void broadcast(const net::SharedFrame& frame, bool is_deferrable);
@@ -101,9 +102,15 @@ class PeerMesh {
     Duration silence{};
   };
 
+  // What the check of a dialled server's certificate has found, on the handshake's thread.
+  struct DialFindings {
+    std::atomic<bool> is_refused = false;
+    std::atomic<bool> is_later_epoch_suspected = false;
+  };
+
   void set_key(Peer& peer, const protocol::PublicKey& key);
   void dial(Peer& peer);
-  void on_dialled(Peer& peer, const net::ConnectionPtr& connection);
+  net::CertificateCheck make_server_check(const Peer& peer, std::shared_ptr<DialFindings> findings) const;
   void log_refusal(Peer& peer, std::string_view cause);
   void start_reading(Peer& peer, const net::ConnectionPtr& connection);
   void on_greeting(Peer& peer, ByteView frame);
@@ -124,6 +131,7 @@ class PeerMesh {
   FrameHandler on_frame_;
   // Entries are never erased, because handlers refer to them.
   std::map<protocol::ValidatorIndex, Peer> peers_;
+  std::shared_ptr<const std::set<protocol::PublicKey>> validator_keys_;  // of every shard
   net::CoalescedTask flush_check_;
   Instant timer_deadline_ = Instant::max();
   std::atomic<size_t> connected_count_ = 0;

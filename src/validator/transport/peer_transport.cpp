@@ -46,10 +46,9 @@ void PeerTransport::on_accept(net::ConnectionPtr connection) {
 }
 
 void PeerTransport::set_peers(const std::vector<protocol::ValidatorInfo>& validators) {
-  for (Shard& shard : shards_) {
-    std::vector<protocol::ValidatorInfo> members = validators;
-    std::erase_if(members, [&](const protocol::ValidatorInfo& member) { return &get_shard(member.index) != &shard; });
-    shard.loop.post([&shard, members = std::move(members)] { shard.mesh->set_peers(members); });
+  for (size_t index = 0; index < shards_.size(); ++index) {
+    shards_[index].loop.post(
+        [this, index, validators] { shards_[index].mesh->set_peers(validators, index, shards_.size()); });
   }
   shards_.front().loop.post([this, validators] {
     peer_indexes_.clear();
