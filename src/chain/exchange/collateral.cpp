@@ -113,11 +113,11 @@ void charge_steps(State& state, Account& account, int64_t step_count, StepKind k
   BlockWork& work = state.get_block_work(account);
   work.account_steps += own_steps;
   work.total += step_count;
-  state.budget.trigger_steps -= step_count;
   if (kind == StepKind::fill_or_kill_check) {
     state.budget.fill_or_kill_steps -= step_count - own_steps;
     if (step_count > own_steps) work.total += compute_overdraft_work(-state.budget.fill_or_kill_steps);
   } else {
+    state.budget.trigger_steps -= step_count;
     state.budget.account_steps -= own_steps;
     state.budget.match_steps -= step_count - own_steps;
   }

@@ -58,9 +58,12 @@ class GroupLiquidation {
     budget.liquidation_steps -= kept_steps;
     budget.liquidation_work -= kept_work;
     for (Position* position : positions_) sell_on_book(*position);
+    // Valuing the makers of one slice can overdraw the book's half. That is charged after deleveraging.
+    const int64_t overdrawn_work = std::max<int64_t>(-budget.liquidation_work, 0);
     budget.liquidation_steps += kept_steps;
-    budget.liquidation_work += kept_work;
+    budget.liquidation_work += kept_work + overdrawn_work;
     for (Position* position : positions_) deleverage(*position);
+    budget.liquidation_work -= overdrawn_work;
 
     is_liquidating = get_margins().is_under_water();
     if (kind_ != TurnKind::closing && !budget.can_liquidate() && get_margins().needs_backstop())
@@ -138,9 +141,11 @@ GroupList select_groups(const Account& account, const auto& is_selected) {
 }
 
 void run_turn(State& state, AccountIndex index, TurnKind kind, absl::FunctionRef<GroupList()> list_groups) {
-  if (state.accounts[index].trigger_count > 0) fire_account_triggers(state, index);
+  const int64_t trigger_steps = state.accounts[index].trigger_count > 0 ? fire_account_triggers(state, index) : 0;
   state.budget.liquidation_work -= work_per_account + state.accounts[index].open_position_count;
   for (const std::optional<MarketId> group : list_groups()) GroupLiquidation(state, index, group, kind).run();
+  // Charged last, so that an account's trigger orders cannot exhaust the budget of its own liquidation.
+  state.budget.liquidation_steps -= trigger_steps;
   // The review gives it new levels, and another turn if it is still under water.
   state.queue_review(index);
 }

@@ -206,6 +206,9 @@ void derive_reported_markets(State& state) {
     if (!market.is_lagging(state.time_ms)) continue;
     Market reported{.status = market.status, .parameters = market.parameters, .funding_index = market.funding_index};
     reported.mark = market.get_report();
+    reported.announced_price = market.announced_price;
+    reported.holds_notional = market.holds_notional;
+    reported.daily_marks = market.daily_marks;
     reported.derive_values();
     market.at_report = std::make_shared<const Market>(std::move(reported));
   }

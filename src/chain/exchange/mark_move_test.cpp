@@ -271,6 +271,83 @@ TEST_F(PriceGap, FundingBankruptsNobody) {
   EXPECT_LE(get_view(payer).equity + get_view(receiver).equity + get_view(bidder).equity, to_usd(2'200));
 }
 
+// The attacker is short 100 at 100 in isolation, and has due trigger orders in `other_market` at the start of its turn.
+class TriggersInATurn : public PriceGap {
+ public:
+  AccountIndex add_attacker() {
+    const AccountIndex attacker = add_account(to_usd(100'000));
+    EXPECT_EQ(apply(attacker, SetMarginMode{market, MarginMode::isolated}), "ok");
+    trade(maker, attacker, 100, 100);
+    return attacker;
+  }
+
+  void add_bids(AccountIndex account) {
+    for (int64_t count = 0; count < bid_count; ++count) place(account, 1, 95, other_market);
+  }
+
+  void add_sell_stop(AccountIndex account, TimeInForce time_in_force) {
+    PlaceOrder order = make_order(-(bid_count + 1), 95, other_market);
+    order.time_in_force = time_in_force;
+    order.trigger = TriggerType::stop;
+    order.trigger_price = Price(99);
+    ASSERT_EQ(apply(account, order), "ok");
+  }
+
+  static constexpr int64_t bid_count = liquidation_match_steps_per_block;
+  const AccountIndex maker = add_account(to_usd(1'000'000));
+};
+
+TEST_F(TriggersInATurn, FailedFillOrKillChecksDoNotDelayTheMove) {
+  add_bids(maker);
+  const std::array attackers{add_attacker(), add_attacker()};
+  for (const AccountIndex attacker : attackers) add_sell_stop(attacker, TimeInForce::fok);
+  advance_block();
+  set_prices({111, 98});
+  for (const AccountIndex attacker : attackers) EXPECT_EQ(get_position(attacker), 0);
+  EXPECT_EQ(describe(exchange.withdraw(maker, to_usd(1))), "ok");
+}
+
+TEST_F(TriggersInATurn, MatchStepsDoNotPostponeTheAccountsOwnClosing) {
+  const AccountIndex attacker = add_attacker();
+  add_bids(attacker);
+  add_sell_stop(attacker, TimeInForce::ioc);
+  advance_block();
+  set_prices({111, 98});
+  ASSERT_THAT(get_view(attacker).open_orders, testing::IsEmpty());
+  EXPECT_EQ(get_position(attacker), 0);
+}
+
+// Each maker has a position in every other market, so valuing all of them exceeds the block's liquidation work.
+TEST_F(PriceGap, MakersWithManyPositionsDoNotPreventDeleveraging) {
+  constexpr int64_t position_count = 256;
+  constexpr int64_t maker_count = 2 * (liquidation_work_per_block * positions_per_work_unit / position_count / 2 + 1);
+  constexpr int64_t size = 10 * maker_count;
+  std::vector<AccountIndex> makers(maker_count);
+  for (AccountIndex& maker : makers) maker = add_account(to_usd(10'000));
+  for (int64_t count = 0; count < position_count; ++count) {
+    const MarketId id = add_market(make_test_market(fmt::format("M{}", count)), 100);
+    for (size_t index = 0; index < makers.size(); index += 2) trade(makers[index], makers[index + 1], 1, 100, id);
+  }
+  const AccountIndex seller = add_account(to_usd(10 * size));
+  trade(add_account(to_usd(10 * size)), seller, size, 100);
+  ASSERT_TRUE(exchange.deposit(loser, to_usd(1'000)));
+  for (const AccountIndex maker : makers) place(maker, -1, 109);
+  advance_block();
+  set_price(111);
+  EXPECT_EQ(get_position(seller), 0);
+}
+
+TEST_F(PriceGap, AvailableAmountCountsAnAnnouncedPriceWhileTheMarkLags) {
+  const AccountIndex holder = add_account(to_usd(1'000));
+  trade(holder, add_account(to_usd(1'000)), 10, 100);
+  add_cluster();
+  ASSERT_TRUE(exchange.set_market_state(market, MarketState::delisted, Price(50)));
+  set_price(120);
+  ASSERT_EQ(describe(exchange.withdraw(holder, to_usd(1))), "liquidation_pending");
+  // The equity at the announced price is 500, and the initial margin at the report is 120.
+  EXPECT_EQ(get_view(holder).available, to_usd(380));
+}
+
 // The number of blocks is a measure of the work, because each block's work is bounded.
 TEST(Cascade, BlocksGrowLinearlyWhilePricesKeepChanging) {
   const auto count_blocks = [](int64_t pair_count) {

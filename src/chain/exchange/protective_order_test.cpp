@@ -119,6 +119,23 @@ TEST_F(ProtectiveOrder, AStopContinuesPastTheMatchLimit) {
   expect_closed();
 }
 
+TEST_F(ProtectiveOrder, FailedFillOrKillChecksDoNotDelayAStop) {
+  constexpr int64_t bid_count = 1'000;
+  open_long();
+  submit(make_stop(-10, 98));
+  for (int64_t count = 0; count < bid_count; ++count) place(maker, 1, 98);
+  const AccountIndex attacker = add_account(to_usd(100'000));
+  for (uint32_t count = 0; count < max_triggers_per_account; ++count) {
+    PlaceOrder order = make_fill_or_kill(-(bid_count + 1), 98);
+    order.trigger = TriggerType::stop;
+    order.trigger_price = Price(99);
+    ASSERT_EQ(apply(attacker, order), "ok");
+  }
+  set_price(98);
+  advance_block();
+  expect_closed();
+}
+
 TEST_F(ProtectiveOrder, StopsThatCannotTradeKeepNoOtherFromItsTurn) {
   for (int64_t count = 0; count < 2 * trigger_retries_per_block; count += max_triggers_per_account) {
     const AccountIndex account = add_account(to_usd(1'000));

@@ -71,7 +71,7 @@ void fire_triggers(State& state) {
   }
 }
 
-void fire_account_triggers(State& state, AccountIndex account) {
+int64_t fire_account_triggers(State& state, AccountIndex account) {
   std::vector<OrderKey> keys;
   visit_trigger_orders(state, account, [&](const TriggerOrder& trigger) {
     const Market& market = state.markets[trigger.order.market];
@@ -80,19 +80,19 @@ void fire_account_triggers(State& state, AccountIndex account) {
     if (!trigger.cancel_reason && market.is_active(state.time_ms) && is_due)
       keys.push_back({account, trigger.order.client_order_id});
   });
-  // The orders get the step limit of any other trigger order, and the liquidations' budget pays for what they take.
+  // The orders get the step limit of any other trigger order.
   BlockBudget& budget = state.budget;
   budget.liquidation_work -= state.accounts[account].trigger_count;
   const int64_t match_steps = std::exchange(budget.match_steps, order_match_steps_per_block);
-  budget.trigger_steps = budget.liquidation_steps;
+  const int64_t trigger_steps = budget.trigger_steps;
   for (const OrderKey& key : keys) {
     // An earlier order may have closed the position, which cancels the reduce-only ones.
     const auto entry = state.triggers.find(key);
     if (entry != state.triggers.end() && !must_wait(state, state.accounts[account], entry->second.order))
       fire_trigger(state, key);
   }
-  budget.liquidation_steps = budget.trigger_steps;
   budget.match_steps = match_steps;
+  return trigger_steps - budget.trigger_steps;
 }
 
 }  // namespace tuvalo::exchange

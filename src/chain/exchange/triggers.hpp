@@ -8,7 +8,8 @@ namespace tuvalo::exchange {
 // Fires due orders within the block's work. The markets take turns.
 void fire_triggers(State& state);
 
-// Fires the due orders of an account that is about to be liquidated, which a backlog may have delayed.
-void fire_account_triggers(State& state, AccountIndex account);
+// Fires the due orders of an account that is about to be liquidated, which a backlog may have delayed. Returns
+// the match steps that they took.
+[[nodiscard]] int64_t fire_account_triggers(State& state, AccountIndex account);
 
 }  // namespace tuvalo::exchange

@@ -39,7 +39,7 @@ void Model::charge_steps(AccountIndex account, int64_t step_count, bool is_check
   trader.own_step_count += own_count;
   if (!is_check) steps_.own += own_count;
   (is_check ? steps_.check : steps_.shared) += step_count - own_count;
-  steps_.total += step_count;
+  if (!is_check) steps_.total += step_count;
 }
 
 // Cancels each kind of order of which the account has more than `max_count`, protective orders aside.

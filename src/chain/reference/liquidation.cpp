@@ -81,12 +81,14 @@ void Model::liquidate(AccountIndex account, Group group, Turn turn) {
   for (const MarketId market : markets) {
     if (listings_[market].state != MarketState::settled) sell_slices(account, market, turn);
   }
+  const int64_t overdrawn_work = std::max<int64_t>(-work_.liquidation, 0);
   work_.steps += kept_steps;
-  work_.liquidation += kept_work;
+  work_.liquidation += kept_work + overdrawn_work;
   for (const MarketId market : markets) {
     if (!has_final_mark(market) && (turn == Turn::closing || needs_backstop(account, group)))
       deleverage(account, market);
   }
+  work_.liquidation -= overdrawn_work;
 
   traders_[account].groups_in_liquidation.erase(group);
   if (is_under_water(account, group)) traders_[account].groups_in_liquidation.insert(group);
@@ -94,11 +96,12 @@ void Model::liquidate(AccountIndex account, Group group, Turn turn) {
 }
 
 void Model::run_turn(AccountIndex account, Turn turn, const std::function<bool(Group)>& is_selected) {
-  run_account_triggers(account);
+  const int64_t trigger_steps = run_account_triggers(account);
   work_.liquidation -= 4 + count_positions(account);
   std::vector<Group> groups = list_groups(account);
   std::erase_if(groups, std::not_fn(is_selected));
   for (const Group group : groups) liquidate(account, group, turn);
+  work_.steps -= trigger_steps;
   queue_review(account);
 }
 

@@ -226,7 +226,7 @@ class Model {
   void fire_trigger(AccountIndex account, ClientOrderId id);
   int64_t fire_market_triggers(MarketId market, int64_t max_count);
   void run_triggers();
-  void run_account_triggers(AccountIndex account);
+  int64_t run_account_triggers(AccountIndex account);
 
   // switches.cpp
   Refusal act(AccountIndex account, const protocol::SetDeadManSwitch& action);

@@ -128,7 +128,7 @@ struct StepCounts {
   int64_t own = 0;     // Matched from the accounts' own steps.
   int64_t shared = 0;  // Matched from the block's shared steps.
   int64_t check = 0;   // Of failed fill-or-kill checks, beyond the accounts' own steps.
-  int64_t total = 0;
+  int64_t total = 0;   // Matched, from either kind of step.
 };
 
 // What a block has left for finding and closing the groups at risk.

@@ -158,7 +158,8 @@ void Model::run_triggers() {
   }
 }
 
-void Model::run_account_triggers(AccountIndex account) {
+// Returns the match steps taken.
+int64_t Model::run_account_triggers(AccountIndex account) {
   std::vector<PlaceOrder> due;
   for (const auto& [id, open] : traders_[account].triggers) {
     const int64_t price = open.has_fired ? open.order.trigger_price.value : listings_[open.order.market].mark;
@@ -177,8 +178,8 @@ void Model::run_account_triggers(AccountIndex account) {
     if (!finish_trigger_cancel(account, order.client_order_id) && find_order(account, order.client_order_id) != nullptr)
       fire_trigger(account, order.client_order_id);
   }
-  work_.steps -= steps_.total - old_steps.total;
   steps_.shared = old_steps.shared;
+  return steps_.total - old_steps.total;
 }
 
 }  // namespace tuvalo::reference
