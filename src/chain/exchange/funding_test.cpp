@@ -1,4 +1,6 @@
 // The funding rate follows the premium's mean over time, whichever instants a trader chooses to quote in.
+#include <gtest/gtest-spi.h>
+
 #include "exchange/assertions_testing.hpp"
 #include "exchange/limits.hpp"
 
@@ -71,6 +73,22 @@ TEST_F(Premium, ABidThatIsMovedAwayDuringEachBlockDoesNotCount) {
     for (const int64_t price : {9'500, 10'200}) EXPECT_EQ(apply(trader, AmendOrder{id, market, Price(price)}), "ok");
   });
   EXPECT_EQ(get_rate_ppb(), baseline_rate_ppb);
+}
+
+// A second order reserves the margin that a fill of the bid needs, from each block's first action to its last.
+TEST_F(Premium, ABidThatHasMarginOnlyBetweenBlocksDoesNotCount) {
+  const MarketId other_market = add_market(make_test_market("OTHER"), mark);
+  const AccountIndex owner = add_account(to_usd(2'100));
+  place(owner, 1, 11'000);
+  run_hour(5'000, [&] {
+    const ClientOrderId id = place(owner, 1, mark / 2, other_market);
+    Exchange copy = exchange;
+    ASSERT_TRUE(copy.apply(trader, make_order(-1, 11'000)));
+    ASSERT_THAT(select_events<FillEvent>(copy.get_events()), testing::IsEmpty());
+    EXPECT_EQ(apply(owner, CancelOrder{id, other_market}), "ok");
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_rate_ppb(), baseline_rate_ppb) << "X60: a bid that cannot fill counts",
+                          "X60: ");
 }
 
 TEST_F(Premium, NewOrdersDoNotHideOlderOnes) {
