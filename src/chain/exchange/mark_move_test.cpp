@@ -167,6 +167,8 @@ TEST_F(PriceGap, UnpaidProfitCannotPassThroughAnotherMarket) {
   set_price(130);
   place(receiver, -120, 110, other_market);
   EXPECT_EQ(apply(winner, make_order(120, 110, other_market)), "insufficient_margin");
+  place(receiver, 120, 90, other_market);
+  EXPECT_EQ(apply(winner, make_order(-120, 90, other_market)), "insufficient_margin");
 }
 
 TEST_F(PriceGap, LongCascadeSuspendsOnlyItsMarketAndItsHolders) {

@@ -1,9 +1,10 @@
-// Groups that were bankrupt when the state left protocol version 3. Only they can cost the fund anything.
+// What the state inherits from earlier protocol versions. Only groups that were bankrupt then can cost the fund.
 #include "exchange/migration.hpp"
 
 #include "crypto/hash.hpp"
 #include "exchange/assertions_testing.hpp"
 #include "exchange/snapshot.hpp"
+#include "frozen/exchange/exchange.hpp"
 
 namespace tuvalo::exchange {
 namespace {
@@ -108,6 +109,106 @@ TEST_F(InheritedBankruptcy, WriteOffStaysWithinTheMarketsBudget) {
   advance_block();
   EXPECT_EQ(get_fund(), to_usd(900));
   EXPECT_EQ(exchange.get_bad_debt(), to_usd(300));
+}
+
+// Each test builds a faulty state of protocol version 2 in `old`.
+class Version2Migration : public VenueTest {
+ public:
+  Version2Migration() { old.begin_block(height, time_ms, 2); }
+
+  AccountIndex add_old_account(Money balance) {
+    const AccountIndex account = old.add_account();
+    EXPECT_TRUE(old.deposit(account, balance));
+    return account;
+  }
+
+  void execute_old_trade(AccountIndex buyer, AccountIndex seller, int64_t size, MarketId market = 0) {
+    ASSERT_TRUE(old.apply(seller, make_order(-size, 1'000, market)));
+    ASSERT_TRUE(old.apply(buyer, make_order(size, 1'000, market)));
+  }
+
+  void advance_old_block() {
+    old.end_block();
+    old.begin_block(++height, time_ms, 2);
+  }
+
+  // A gap in market 1 bankrupts a long of market 0, and one in market 0 bankrupts both of its counterparties. Returns
+  // another long of market 0.
+  AccountIndex gap_two_markets(Money fund) {
+    MarketParameters parameters = make_test_market();
+    parameters.tiers = {MarginTier()};
+    parameters.insurance_budget = to_usd(1'000'000);
+    EXPECT_TRUE(old.add_market(parameters) && old.set_oracle_price(0, Price(1'000)));
+    parameters.name = "OTHER";
+    parameters.insurance_budget = Money(0);
+    EXPECT_TRUE(old.add_market(parameters) && old.set_oracle_price(1, Price(1'000)));
+    EXPECT_TRUE(old.deposit_to_insurance_fund(fund));
+    const AccountIndex buyer = add_old_account(to_usd(750'000));
+    const std::array sellers{add_old_account(to_usd(1'000'000)), add_old_account(to_usd(1'000'000))};
+    const AccountIndex other_buyer = add_old_account(to_usd(1'000'000));
+    for (const AccountIndex seller : sellers) {
+      EXPECT_TRUE(old.apply(seller, SetMarginMode{0, MarginMode::isolated}));
+      execute_old_trade(buyer, seller, 2'000);
+    }
+    execute_old_trade(other_buyer, sellers[1], 1'999);
+    execute_old_trade(buyer, add_old_account(to_usd(1'000'000)), 10'000, 1);
+    advance_old_block();
+    EXPECT_TRUE(old.set_oracle_price(0, Price(1'200)) && old.set_oracle_price(1, Price(650)));
+    return other_buyer;
+  }
+
+  // Requires that the block of `old` has ended.
+  void migrate_state() {
+    old = decode<frozen::exchange::Exchange>(encode(old)).value();
+    old.set_version(last_frozen_version);
+    exchange = decode<Exchange>(encode(old)).value();
+    exchange.begin_block(++height, time_ms);
+  }
+
+  frozen::exchange::Exchange old;
+};
+
+TEST_F(Version2Migration, TurnsANegativeFundIntoBadDebt) {
+  gap_two_markets(to_usd(900'000));
+  old.end_block();
+  ASSERT_LT(old.get_insurance_fund(), Money(0));
+  const Money expected_bad_debt = old.get_bad_debt() - old.get_insurance_fund();
+  migrate_state();
+  EXPECT_EQ(get_fund(), Money(0));
+  EXPECT_EQ(exchange.get_bad_debt(), expected_bad_debt);
+}
+
+TEST_F(Version2Migration, AcceptsAnOverdrawnBudget) {
+  gap_two_markets(to_usd(5'000'000));
+  old.end_block();
+  const Money fund = old.get_insurance_fund();
+  ASSERT_LT(fund, to_usd(4'000'000));
+  migrate_state();
+  EXPECT_EQ(get_fund(), fund);
+}
+
+TEST_F(Version2Migration, AcceptsTheStateAfterAFillOfNegativeSize) {
+  ASSERT_TRUE(old.apply(gap_two_markets(to_usd(5'000'000)), make_order(-1, 1'210)));
+  old.end_block();
+  ASSERT_TRUE(std::ranges::any_of(old.get_events(), [](const auto& entry) {
+    const auto* fill = std::get_if<FillEvent>(&entry.event);
+    return fill != nullptr && fill->size < Size(0);
+  }));
+  migrate_state();
+}
+
+TEST_F(Version2Migration, RefusesAHashedIdThatWasForgotten) {
+  const auto make_hashed_order = [](uint64_t index) {
+    const ClientOrderId id = uint64_t{1} << 62 | (index * index * 0x9e37'79b9'7f4a'7c15) >> 2;
+    return PlaceOrder{id, 0, Side::buy, Price(90), Size(1), TimeInForce::ioc};
+  };
+  ASSERT_TRUE(old.add_market(make_test_market()) && old.set_oracle_price(0, Price(100)));
+  const AccountIndex account = add_old_account(to_usd(1'000));
+  for (uint64_t index = 1; index <= 500; ++index, advance_old_block())
+    ASSERT_TRUE(old.apply(account, make_hashed_order(index)));
+  old.end_block();
+  migrate_state();
+  EXPECT_EQ(apply(account, make_hashed_order(1)), "client_order_id_too_old");
 }
 
 }  // namespace

@@ -129,6 +129,7 @@ TEST(ResultStore, DamageBecomesAGapThatAPutRepairs) {
   for (uint64_t height = 0; height < 20; ++height) put_version(*original_store, height, height);
   require_value(original_store->sync());
   size_t damaged_count = 0;
+  size_t found_at_open_count = 0;
   for (uint64_t seed = 0; seed < 200; ++seed) {
     const auto disk = original.copy_disk();
     disk->flip_random_bit(seed);
@@ -137,7 +138,7 @@ TEST(ResultStore, DamageBecomesAGapThatAPutRepairs) {
       // Opening the store checks the index entry of the last height.
       const bool is_found_at_open = height == 19 && !store->get_heights(ResultPart::outputs).contains(height);
       if (is_found_at_open || has_error(store->get_outputs(Height(height)), ErrorKind::damaged)) {
-        ++damaged_count;
+        ++(is_found_at_open ? found_at_open_count : damaged_count);
         ASSERT_EQ(store->get_heights(ResultPart::outputs).find_next_absent(0), height);
         put_version(*store, height, height);
         require_value(store->sync());
@@ -146,6 +147,8 @@ TEST(ResultStore, DamageBecomesAGapThatAPutRepairs) {
     }
   }
   EXPECT_GT(damaged_count, 100);
+  // That entry is a small part of the disk, so damage elsewhere must not remove the last height.
+  EXPECT_LE(found_at_open_count, 2);
 }
 
 TEST(ResultStore, StartUpAndLookupReadsDoNotGrowWithHistory) {
