@@ -332,7 +332,7 @@ StorageResult<> ResultStore::probe_files(const CertificateCheck& is_authentic) c
   for (size_t index = 0; index < part_names.size(); ++index) {
     HeightLog& log = *state_->logs[index];
     const auto try_forget = [&](uint64_t height) -> StorageResult<bool> {
-      const StorageResult<bool> must_forget = is_foreign(static_cast<ResultPart>(index), height, is_authentic);
+      StorageResult<bool> must_forget = is_foreign(static_cast<ResultPart>(index), height, is_authentic);
       if (has_error(must_forget, ErrorKind::fatal)) return must_forget;
       if (must_forget.value_or(false)) log.forget_heights(height, height);
       return must_forget.value_or(has_error(must_forget, ErrorKind::damaged));

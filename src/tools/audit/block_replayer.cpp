@@ -133,6 +133,7 @@ Objection BlockReplayer::compare_update(TraderIndex trader, const AccountUpdate&
   if (Objection difference = find_difference("event", expected.events, update.events)) return difference;
 
   std::vector<Withdraw> withdrawals;
+  withdrawals.reserve(update.withdrawals.size());
   for (const auto& [id, amount, destination] : update.withdrawals) withdrawals.push_back({amount, destination});
   if (Objection difference = find_difference("withdrawal", expected.withdrawals, withdrawals)) return difference;
 
