@@ -36,6 +36,8 @@ abstract contract BridgeAuthority {
     bytes32 public signingSetHash;
     bytes32 public governingSetHash;
     mapping(uint64 generation => mapping(uint32 epoch => Handover)) public handovers;
+    /// @dev The epoch of each set's latest handover.
+    mapping(uint64 generation => mapping(bytes32 setHash => uint32 epoch)) private _lastEpochs;
 
     event HandoverSubmitted(uint32 indexed epoch, Validator[] set, uint64 activationTime);
     event SetActivated(uint32 indexed epoch, bytes32 setHash);
@@ -73,6 +75,7 @@ abstract contract BridgeAuthority {
         _requireSigningQuorum(StatementKind.Handover, abi.encode(epoch, setHash), signers, signatures);
         uint64 activationTime = uint64(block.timestamp) + handoverSeconds;
         handovers[generation][epoch] = Handover(setHash, activationTime);
+        _lastEpochs[generation][setHash] = epoch;
         (signingEpoch, signingSetHash) = (epoch, setHash);
         emit HandoverSubmitted(epoch, nextSet, activationTime);
     }
@@ -87,10 +90,14 @@ abstract contract BridgeAuthority {
         emit SetActivated(epoch, handover.setHash);
     }
 
-    /// @notice Stops the bridge until a recovery. It takes `lockStakeBps` of the governing or the signing set.
+    /// @notice Stops the bridge until a recovery. It takes `lockStakeBps` of the governing set or of any later set.
+    /// @dev A replaced signing set can still lock, because the handover that replaced it may be forged.
     function lock(Validator[] calldata signers, Signature[] calldata signatures) external whenUnlocked {
         bytes32 setHash = signers.computeHash();
-        require(setHash == governingSetHash || setHash == signingSetHash, UnknownValidatorSet(setHash));
+        require(
+            setHash == governingSetHash || _lastEpochs[generation][setHash] > governingEpoch,
+            UnknownValidatorSet(setHash)
+        );
         uint256 signedStake = signers.sumSignedStake(
             _hashStatement(StatementKind.Lock, ""),
             signatures,

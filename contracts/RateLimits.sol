@@ -23,9 +23,10 @@ library RateLimits {
         limit.updateTime = uint48(block.timestamp);
     }
 
-    /// @dev What has been used stays used.
+    /// @dev Keeps the usage, up to the new capacity, so that a lowered limit starts to refill at once.
     function setAmount(RateLimit storage limit, uint64 amount) internal {
         consume(limit, 0);
+        limit.usage = uint112(Math.min(limit.usage, uint256(amount) * limit.periodSeconds));
         limit.amount = amount;
     }
 

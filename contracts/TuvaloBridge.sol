@@ -64,6 +64,7 @@ contract TuvaloBridge is BridgeAuthority, ReentrancyGuard {
     error UnknownCheckpoint(bytes32 withdrawalRoot);
     error DisputePeriodOpen(uint64 payoutTime);
     error InvalidProof(uint256 index);
+    error RecoveryExpired(uint64 expiryTime);
 
     constructor(
         BridgeConfiguration memory configuration,
@@ -149,15 +150,18 @@ contract TuvaloBridge is BridgeAuthority, ReentrancyGuard {
 
     /// @notice Cancels every checkpoint and handover, installs `nextSet` and the limits, and unlocks the bridge.
     /// `signers` is the governing set, and a quorum of its operator keys must have signed.
+    /// @param expiryTime In Unix seconds. Without it, a withheld statement could reinstall a retired set at any time.
     function recover(
         uint32 epoch,
         Validator[] calldata nextSet,
         uint64 hourlyAmount,
         uint64 dailyAmount,
+        uint64 expiryTime,
         Validator[] calldata signers,
         Signature[] calldata signatures
     ) external nonReentrant {
-        _recover(epoch, nextSet, abi.encode(hourlyAmount, dailyAmount), signers, signatures);
+        require(block.timestamp < expiryTime, RecoveryExpired(expiryTime));
+        _recover(epoch, nextSet, abi.encode(hourlyAmount, dailyAmount, expiryTime), signers, signatures);
         _setLimits(hourlyAmount, dailyAmount);
     }
 
@@ -179,12 +183,19 @@ contract TuvaloBridge is BridgeAuthority, ReentrancyGuard {
         uint256 paidAmount = paidAmounts[leaf];
         amount = Math.min(withdrawal.amount - paidAmount, maxAmount);
         if (amount == 0) return 0;
-        if (!token.trySafeTransfer(withdrawal.recipient, amount)) {
+        if (!_tryTransfer(withdrawal.recipient, amount)) {
             emit TransferFailed(leaf);
             return 0;
         }
         paidAmounts[leaf] = paidAmount + amount;
         emit WithdrawalPaid(leaf, amount, withdrawal.amount - paidAmount - amount);
+    }
+
+    /// @dev The balance decides. A token may return false from a successful transfer, which must not stay payable.
+    function _tryTransfer(address recipient, uint256 amount) private returns (bool isTransferred) {
+        uint256 previousBalance = token.balanceOf(address(this));
+        token.trySafeTransfer(recipient, amount);
+        return token.balanceOf(address(this)) < previousBalance;
     }
 
     function _setLimits(uint64 hourlyAmount, uint64 dailyAmount) private {

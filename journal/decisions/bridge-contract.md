@@ -44,6 +44,42 @@ is to release a bond only after it has seen `SetActivated` for a set without tha
 The contract takes the bech32m text, so a person who calls it from a block explorer is protected too. Searching the alphabet for each character
 made a deposit cost 161,676 gas, and two lookup tables 84,629.
 
+## Review
+
+An independent reviewer (a model) read every line, and tested the contract on anvil. This is not a third party's audit. Each fix has a test in
+`tests/bridge/bridge_contract.test.js` that failed before it.
+
+| Finding | How it showed | Fix |
+|---|---|---|
+| **A forged handover disabled the lock.** Only the governing and the newest signing set could lock | For `handoverSeconds` after an honest handover, a thief's handover made the running validators' lock revert with `UnknownValidatorSet`. Only the older set could still lock, whose members or consensus keys may be retired | Every set after the governing one can lock. The contract stores each set's latest epoch per generation |
+| **A token that returns false from a successful `transfer` could be drained.** The failure did not revert, and nothing was recorded | One withdrawal of 900 USD, listed 50 times in a batch, paid 45,000 USD past an hourly limit of 1,000. It needs such a token, which the constructor cannot detect | The contract's balance decides whether a transfer happened. That costs about 2,500 gas a withdrawal |
+| A withdrawal to the contract itself counted as paid, and used the limits | 900 USD recorded, and no token moved | The same |
+| A recovery that was signed and withheld never expired | After a handover and its activation, it reinstalled the retired consensus keys. Operator keys outlive sets, and the generation had not changed | The statement has an expiry time. Binding it to the governing epoch was rejected: any activation would void an offline signing round |
+| A recovery that lowered the limits stopped withdrawals | 90,000 USD of usage under a new hourly limit of 100 takes 900 hours to refill | Usage is capped at the new capacity |
+
+The docs omitted that the contract must be funded with the genesis stake and insurance fund, and that a lock can be permanent. They said that withdrawals
+under a checkpoint stay payable when the chain never resumes, which a lock makes false.
+
+Ten faults were planted, and the tests detected two. The other eight were: no reentrancy guard on payments, none on deposits, activation of an older set, a handover
+while locked, no lock by the signing set, a recovery that ignores its limits, usage not settled before a limit changes, and no check of the token's decimals.
+Each now has a test. The harness also timed out in two runs on a busy machine, waiting for a receipt. The likely cause is that viem's `waitForTransactionReceipt`
+checks again only at a new block, so the harness now polls by hash. It also took a reverted deployment for a success.
+
+What held: the 15 BIP-340 vectors with 32-byte messages; 768 single-character variants of an account id; trees of 1 to 33 leaves, with 561 wrong indexes; a
+lock (6.0 million gas) and a recovery (4.4 million) by 256 validators at the largest stake. The code is 15,258 bytes, against a limit of 24,576.
+
+### Accepted risks
+
+- **A third of the governing set can freeze the funds indefinitely, also after it has left the chain.** Confirmed: a departed validator with 34% locked before
+  `activateSet`, and neither set could recover. A timeout that lets a pending set govern would end that, but would let stolen consensus keys plus a third of the
+  operator keys take everything, where two-thirds are needed now. The departed validator's bond is frozen too.
+- `lockStakeBps` can force a recovery at any time. Lock signatures from false alarms add up within a generation. An expiry would require watchers to agree on one.
+- The limits are shared and have no queue. Someone who deposits and withdraws in a cycle can delay others, for the cost of gas.
+- A lock must be included within `disputeSeconds`. An outage of the EVM chain does not extend that.
+- A stolen quorum can also attest false deposits on the Tuvalo chain, and withdraw them as real withdrawals. The bridge process must lock on that too.
+- The chain must refuse destinations that the contract cannot pay before the two are connected.
+- The token's issuer can block the contract or pause the token.
+
 ## Not built yet
 
 The chain's cumulative tree, the `tuvalo bridge` process and the page. [protocol-version-4-formats.md](protocol-version-4-formats.md) has their formats.

@@ -5,7 +5,7 @@ import { after, test } from "node:test";
 
 import { schnorr } from "@noble/curves/secp256k1.js";
 import { bech32, bech32m } from "@scure/base";
-import { hexToBytes, pad, sha256, slice, toHex } from "viem";
+import { encodeFunctionData, hexToBytes, pad, sha256, slice, toFunctionSelector, toHex } from "viem";
 
 import {
   accountId,
@@ -219,6 +219,8 @@ test("what stolen consensus keys have signed is locked and cancelled", async () 
   await assert.rejects(bridge.pay(theft), /BridgeLocked/);
   await assert.rejects(bridge.contract.send("activateSet", 2 ** 32 - 1), /BridgeLocked/);
   await assert.rejects(bridge.contract.send("deposit", accountId, usd), /BridgeLocked/);
+  await assert.rejects(bridge.submitHandover(thiefSet, 2, thiefSet), /BridgeLocked/);
+  await assert.rejects(bridge.submitCheckpoint(thiefSet, makeCheckpoint([forged])), /BridgeLocked/);
   await assert.rejects(bridge.recover(thiefSet, 2, thiefSet), /UnknownValidatorSet/);
   await assert.rejects(bridge.recover(set, 2, thiefSet, { keyKind: "consensus" }), /InvalidSignature/);
   const rotatedSet = new ValidatorSet(stakes, "rotated", "first");
@@ -240,6 +242,100 @@ test("a lock needs its share of stake", async () => {
   await assert.rejects(bridge.lock(set, { signerIndexes: [0] }), /InsufficientStake/);
   await bridge.lock(set, { signerIndexes: [1] });
   assert.equal(await bridge.contract.read("isLocked"), true);
+});
+
+test("a forged handover does not stop the replaced signing set from locking", async () => {
+  const bridge = await deployFundedBridge();
+  const nextSet = new ValidatorSet(stakes, "second");
+  await bridge.submitHandover(set, 2, nextSet);
+  await bridge.submitCheckpoint(nextSet, makeCheckpoint([makeWithdrawal(0, usd)]));
+  await bridge.submitHandover(nextSet, 3, thiefSet);
+  await bridge.lock(nextSet, { signerIndexes: [0] });
+  assert.equal(await bridge.contract.read("isLocked"), true);
+});
+
+test("a set cannot lock or govern after a later set's activation, or after a recovery", async () => {
+  const bridge = await deployFundedBridge();
+  const [secondSet, thirdSet] = ["second", "third"].map((name) => new ValidatorSet(stakes, name));
+  await bridge.submitHandover(set, 2, secondSet);
+  await bridge.submitHandover(secondSet, 3, thirdSet);
+  await bridge.submitHandover(thirdSet, 4, thiefSet);
+  await evm.advanceTime(handoverSeconds);
+  await bridge.contract.send("activateSet", 3);
+  await assert.rejects(bridge.contract.send("activateSet", 2), /StaleEpoch/);
+  await assert.rejects(bridge.lock(secondSet), /UnknownValidatorSet/);
+  await bridge.recover(thirdSet, 3, thirdSet);
+  await assert.rejects(bridge.lock(thiefSet), /UnknownValidatorSet/);
+});
+
+test("a recovery that was signed and withheld expires", async () => {
+  const bridge = await deployFundedBridge();
+  const expiryTime = (await evm.getTime()) + 3_600n;
+  const rotatedSet = new ValidatorSet(stakes, "rotated", "first");
+  await bridge.submitHandover(set, 2, rotatedSet);
+  await evm.advanceTime(handoverSeconds);
+  await bridge.contract.send("activateSet", 2);
+  await assert.rejects(bridge.recover(rotatedSet, 1, set, { expiryTime }), /RecoveryExpired/);
+  const signedTerms = [bridge.configuration.hourlyLimit, bridge.configuration.dailyLimit, expiryTime];
+  await assert.rejects(bridge.recover(rotatedSet, 1, set, { signedTerms }), /InvalidSignature/);
+  assert.equal(await bridge.contract.read("signingSetHash"), rotatedSet.hash);
+});
+
+test("a recovery sets the limits, and carries over no more usage than they allow", async () => {
+  const bridge = await deployFundedBridge({ hourlyLimit: 90_000n * usd, dailyLimit: 90_000n * usd });
+  const getAvailableUsd = async () => (await bridge.contract.read("getAvailableAmount")) / usd;
+  await bridge.pay(await submitPayableCheckpoint(bridge, [makeWithdrawal(0, 90_000n * usd)]));
+  await bridge.recover(set, 1, set, { hourlyLimit: 100n * usd, dailyLimit: 2_400n * usd });
+  assert.equal(await getAvailableUsd(), 0n);
+  await evm.advanceTime(1_800);
+  assert.equal(await getAvailableUsd(), 50n);
+  await bridge.recover(set, 1, set, { hourlyLimit: 200n * usd, dailyLimit: 4_800n * usd });
+  assert.equal(await getAvailableUsd(), 150n);
+});
+
+test("an unsafe configuration is refused", async () => {
+  const { address } = await evm.deploy("EighteenDecimalToken");
+  const changes = [
+    { token: address },
+    { disputeSeconds: 0 },
+    { handoverSeconds: disputeSeconds },
+    { lockStakeBps: 0 },
+    { lockStakeBps: 3_334 },
+    { hourlyLimit: 0n },
+    { dailyLimit: 1n },
+  ];
+  const selector = toFunctionSelector("InvalidConfiguration(string)");
+  for (const change of changes) await assert.rejects(TestBridge.deploy(evm, set, change), new RegExp(selector));
+});
+
+test("a token that returns false from a successful transfer pays a withdrawal once", async () => {
+  const bridge = await deployFundedBridge();
+  const withdrawal = makeWithdrawal(0, 900n * usd);
+  const checkpoint = await submitPayableCheckpoint(bridge, [withdrawal]);
+  await bridge.token.send("setTransferResult", false);
+  await bridge.pay(checkpoint, Array(50).fill(checkpoint.withdrawals[0]));
+  assert.equal(await bridge.getBalance(withdrawal.recipient), withdrawal.amount);
+});
+
+test("a withdrawal to the contract itself is not recorded as paid, and uses no limit", async () => {
+  const bridge = await deployFundedBridge();
+  const withdrawal = makeWithdrawal(0, 900n * usd, bridge.contract.address);
+  await bridge.pay(await submitPayableCheckpoint(bridge, [withdrawal]));
+  assert.equal(await bridge.contract.read("paidAmounts", computeLeaf(withdrawal)), 0n);
+  assert.equal(await bridge.contract.read("getAvailableAmount"), bridge.configuration.hourlyLimit);
+});
+
+test("a token's callback can neither repeat a payment nor nest a deposit", async () => {
+  const bridge = await deployFundedBridge();
+  const setCallback = (functionName, ...args) =>
+    bridge.token.send("setCallbackData", encodeFunctionData({ abi: bridge.contract.abi, functionName, args }));
+  const withdrawal = makeWithdrawal(0, usd);
+  const checkpoint = await submitPayableCheckpoint(bridge, [withdrawal]);
+  await setCallback("payWithdrawals", checkpoint.count, checkpoint.root, checkpoint.withdrawals);
+  await bridge.pay(checkpoint);
+  assert.equal(await bridge.getBalance(withdrawal.recipient), 0n);
+  await setCallback("deposit", accountId, usd);
+  await assert.rejects(bridge.contract.send("deposit", accountId, usd), /ReentrancyGuardReentrantCall/);
 });
 
 test("a withdrawal above the limits is paid in parts", async () => {

@@ -119,9 +119,15 @@ export class TestBridge {
 
   async recover(set, epoch, nextSet, options = {}) {
     const { hourlyLimit, dailyLimit } = { ...this.configuration, ...options };
-    const body = encodeWords("uint32, bytes32, uint64, uint64", epoch, nextSet.hash, hourlyLimit, dailyLimit);
+    const terms = [hourlyLimit, dailyLimit, options.expiryTime ?? (await this.evm.getTime()) + 3_600n];
+    const body = encodeWords(
+      "uint32, bytes32, uint64, uint64, uint64",
+      epoch,
+      nextSet.hash,
+      ...(options.signedTerms ?? terms),
+    );
     const signed = await this.sign(set, "recovery", body, { keyKind: "operator", ...options });
-    return this.contract.send("recover", epoch, nextSet.members, hourlyLimit, dailyLimit, ...signed);
+    return this.contract.send("recover", epoch, nextSet.members, ...terms, ...signed);
   }
 
   pay(checkpoint, withdrawals = checkpoint.withdrawals) {

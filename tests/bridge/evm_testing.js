@@ -2,13 +2,27 @@
 import { spawn } from "node:child_process";
 import { createRequire } from "node:module";
 import { createInterface } from "node:readline";
+import { setTimeout as sleep } from "node:timers/promises";
 
-import { createTestClient, http, parseEventLogs, publicActions, walletActions } from "viem";
+import { createTestClient, encodeDeployData, http, parseEventLogs, publicActions, walletActions } from "viem";
 import { foundry } from "viem/chains";
 
 import { compileContracts } from "../../contracts/compile.js";
 
+const receiptTimeoutMs = 120_000;
 const artifacts = compileContracts(["contracts/TuvaloBridge.sol", "tests/bridge/TestContracts.sol"]);
+
+/** Polls by hash. viem's waitForTransactionReceipt can miss a receipt until the next block, which is never mined. */
+async function waitForReceipt(client, hash) {
+  const deadline = Date.now() + receiptTimeoutMs;
+  while ((await client.request({ method: "eth_getTransactionReceipt", params: [hash] })) === null) {
+    if (Date.now() > deadline) throw new Error(`transaction ${hash} has no receipt after ${receiptTimeoutMs} ms`);
+    await sleep(5);
+  }
+  const receipt = await client.getTransactionReceipt({ hash });
+  if (receipt.status !== "success") throw new Error(`transaction ${hash} reverted after its simulation succeeded`);
+  return receipt;
+}
 
 class Contract {
   constructor(client, abi, address) {
@@ -23,8 +37,7 @@ class Contract {
   async send(functionName, ...args) {
     const call = { abi: this.abi, address: this.address, functionName, args, gas: 16_000_000n };
     await this.client.simulateContract({ ...call, blockTag: "pending" });
-    const receipt = await this.client.waitForTransactionReceipt({ hash: await this.client.writeContract(call) });
-    if (receipt.status !== "success") throw new Error(`${functionName} reverted after its simulation succeeded`);
+    const receipt = await waitForReceipt(this.client, await this.client.writeContract(call));
     return { gasUsed: receipt.gasUsed, events: parseEventLogs({ abi: this.abi, logs: receipt.logs }) };
   }
 }
@@ -42,7 +55,7 @@ export async function startEvm() {
   const node = spawn(process.execPath, [program, "--port", "0"], { stdio: ["ignore", "pipe", "inherit"] });
   const transport = http(`http://${await readListenAddress(node)}`, { retryCount: 0, timeout: 120_000 });
   node.stdout.resume();
-  const options = { chain: foundry, mode: "anvil", transport, pollingInterval: 10, cacheTime: 0 };
+  const options = { chain: foundry, mode: "anvil", transport, cacheTime: 0 };
   const [account] = await createTestClient(options).extend(walletActions).getAddresses();
   const client = createTestClient({ ...options, account })
     .extend(publicActions)
@@ -58,8 +71,9 @@ export async function startEvm() {
       await client.mine({ blocks: 1 });
     },
     async deploy(name, ...args) {
-      const hash = await client.deployContract({ ...artifacts[name], args });
-      const { contractAddress } = await client.waitForTransactionReceipt({ hash });
+      const data = encodeDeployData({ ...artifacts[name], args });
+      const gas = await client.estimateGas({ data }); // Rejects if the constructor reverts.
+      const { contractAddress } = await waitForReceipt(client, await client.sendTransaction({ data, gas }));
       return new Contract(client, artifacts[name].abi, contractAddress);
     },
   };
