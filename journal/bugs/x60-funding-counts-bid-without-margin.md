@@ -1,13 +1,21 @@
-# X60: funding counts a bid whose owner has margin only between blocks
+# X60: funding counted a bid whose owner had margin only between blocks
 
-**Open.** [The design](../decisions/time-weighted-funding.md) predicted it. An independent tester (a model) confirmed it on the exchange library, not on a devnet.
+**Found by** the author of [the design](../decisions/time-weighted-funding.md), by reasoning. An independent tester (a model) confirmed it on the exchange library, not on a devnet.
 
-**How it showed.** An account with 2,100 USD bid for 10,000 USD at 10% above the mark. In each block it first placed an order in another market, which reserved the margin that a fill needs, and cancelled it last. None of 37 takers could fill the bid. The hour's rate was 1.24%, as for a bid that can fill, where 0.00125% was expected.
+**How it showed.** An account with 2,100 USD bid for 10,000 USD at 10% above the mark. In each block it first placed an order in another market, which reserved the margin that a fill needs, and cancelled it last. None of 37 takers, each on a copy of the state, could fill the bid. The hour's rate was 1.24%, where 0.00125% was expected. Transfers of isolated margin had the same effect on a closing bid.
 
-The takers ran on copies of the state. A real taker cancels the bid, which costs its owner nothing but the premium of two blocks. A taker that arrives outside the owner's two actions fills it and gains 1,000 USD.
+**Cause.** An order had to rest through the whole block, but its owner's margin was checked only at the block's end.
 
-**Cause.** An order must rest through the whole block, but its owner's margin is checked only at the block's end.
+**Fix.** The engine records an account's free margin before each of its actions and each visit of a taker to its orders. The premium uses the lowest value of the block. An account that set a leverage or transferred isolated margin does not count in that block, since the cross figure does not show an isolated position's margin.
 
-**Why it is open.** Skipping every account that acted in the block would skip most makers. A fix needs the lowest margin and the smallest position of each account within a block, which means a valuation on each cancel, fill and transfer. That was not built or measured.
+| Other option | Why not |
+|---|---|
+| Skip every account that acted in the block | It skips most makers |
+| Record only while some order is priced through its mark | With 120 markets that is presumably almost always |
+| Track the margin that cancels release, without a valuation | It may be faster, but needs a hook in every path that removes an order, in the model too. Not built |
 
-**Test.** `Premium.ABidThatHasMarginOnlyBetweenBlocksDoesNotCount` is expected to fail.
+**Cost.** A cancel now values its account. `exchange_bench`'s `measure_scale/scale:1/prefetch:1`, in which half of the actions are cancels by random accounts, went from 892-1,013 to 976-1,154 ns per action, or 13% between the medians. Without prefetching it went from 1,369-1,796 to 2,058-2,175. Those were five and three alternating runs on one core, at a load average near 70 on 32 cores.
+
+**What remains.** A reduce-only order counts up to the position at the end of the block. An owner who changes that position twice in every block pays the fees of both trades. This was reasoned, not tried.
+
+**Tests.** `Premium.ABidThatHasMarginOnlyBetweenBlocksDoesNotCount` and `ABidThatHasIsolatedMarginOnlyBetweenBlocksDoesNotCount` fail without the fix.

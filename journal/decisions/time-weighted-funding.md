@@ -35,6 +35,6 @@ A visit costs about 270 ns, most of it presumably the simulated fill. The old ru
 
 ## What remains
 
-An order's owner is valued at the end of the block. One who holds the account at exactly its initial margin during a block, and restores margin at its end, has a bid that counts but that would be cancelled instead of filling. That takes two more actions in every block and a new bid after every taker. Closing it needs the lowest margin of each account within a block, which the hot path does not track. A tester confirmed it ([X60](../bugs/x60-funding-counts-bid-without-margin.md)).
+An order's owner was first valued only at the end of the block, so it could withhold the margin of its bid in between. A tester confirmed that, and it is fixed ([X60](../bugs/x60-funding-counts-bid-without-margin.md)).
 
 The payment still falls on whoever holds a position at the hour, as on other venues.

@@ -113,12 +113,15 @@ class Positions {
   boost::container::small_vector<uint16_t, max_searched_count> keys_;
 };
 
-// What one account has cost in one block. Not encoded.
+// What one account has cost and done in one block. Not encoded.
 struct BlockWork {
   uint32_t block = 0;  // The other fields are valid while this equals State::block_count.
   uint32_t total = 0;  // For admission control. No rule reads it.
   uint16_t account_steps = 0;
   bool is_valuation_charged = false;
+  bool has_changed_margin = false;  // By a change of leverage or a transfer of isolated margin.
+  // Of the cross group, before each of the account's actions and each visit of a taker to its orders.
+  int64_t lowest_free_margin = INT64_MAX;
 };
 
 struct alignas(64) Account {

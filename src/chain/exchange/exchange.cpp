@@ -7,6 +7,7 @@
 #include "exchange/deleveraging.hpp"
 #include "exchange/funding.hpp"
 #include "exchange/liquidation.hpp"
+#include "exchange/margin.hpp"
 #include "exchange/mark_move.hpp"
 #include "exchange/market_state.hpp"
 #include "exchange/order_entry.hpp"
@@ -180,6 +181,7 @@ TradingResult Exchange::apply(AccountIndex account, const protocol::TradingActio
   BlockWork& work = state_->get_block_work(owner);
   // The first action of a block values the account's positions.
   work.total += 1 + (work.total == 0 ? owner.open_position_count / positions_per_work_unit : 0);
+  record_free_margin(*state_, owner);
   return std::visit(
       [&]<class Action>(const Action& alternative) -> TradingResult {
         if (!has_market(*state_, alternative.market)) return refuse(TradingRefusal::unknown_market);

@@ -1,6 +1,4 @@
 // The funding rate follows the premium's mean over time, whichever instants a trader chooses to quote in.
-#include <gtest/gtest-spi.h>
-
 #include "exchange/assertions_testing.hpp"
 #include "exchange/limits.hpp"
 
@@ -87,8 +85,31 @@ TEST_F(Premium, ABidThatHasMarginOnlyBetweenBlocksDoesNotCount) {
     ASSERT_THAT(select_events<FillEvent>(copy.get_events()), testing::IsEmpty());
     EXPECT_EQ(apply(owner, CancelOrder{id, other_market}), "ok");
   });
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_rate_ppb(), baseline_rate_ppb) << "X60: a bid that cannot fill counts",
-                          "X60: ");
+  EXPECT_EQ(get_rate_ppb(), baseline_rate_ppb);
+}
+
+// The short has an isolated margin of 10% within each block, which does not pay for closing it at 11% above the mark.
+TEST_F(Premium, ABidThatHasIsolatedMarginOnlyBetweenBlocksDoesNotCount) {
+  MarketParameters parameters = make_test_market();
+  parameters.price_band_bps = 1'100;
+  ASSERT_TRUE(exchange.update_market(market, parameters));
+  const AccountIndex owner = add_account(to_usd(10'000));
+  ASSERT_EQ(apply(owner, SetMarginMode{market, MarginMode::isolated}), "ok");
+  trade(trader, owner, 1, mark);
+  place(owner, 1, 11'100);
+  ASSERT_EQ(apply(owner, TransferIsolatedMargin{market, to_usd(500)}), "ok");
+  run_hour(5'000, [&] {
+    for (const int64_t amount : {-500, 500})
+      EXPECT_EQ(apply(owner, TransferIsolatedMargin{market, to_usd(amount)}), "ok");
+  });
+  EXPECT_EQ(get_rate_ppb(), baseline_rate_ppb);
+}
+
+TEST_F(Premium, ABidCountsWhileItsOwnerReplacesOrdersWithinItsMargin) {
+  const AccountIndex owner = add_account(to_usd(3'100));
+  place(owner, 1, 11'000);
+  run_hour(5'000, [&] { EXPECT_EQ(apply(owner, CancelOrder{place(owner, 1, mark / 2), market}), "ok"); });
+  EXPECT_EQ(get_rate_ppb(), compute_rate_ppb(100'000'000));
 }
 
 TEST_F(Premium, NewOrdersDoNotHideOlderOnes) {

@@ -56,6 +56,17 @@ inline Margins& get_cross_margins(const State& state, Account& account) {
   return account.cross;
 }
 
+inline int64_t get_free_margin(const State& state, Account& account) {
+  const Margins& cross = get_cross_margins(state, account);
+  return clamp_to(cross.equity - cross.held - cross.initial, -max_money, max_money);
+}
+
+// Call it before anything that can raise the free margin of `account` between two actions of a block.
+inline void record_free_margin(const State& state, Account& account) {
+  int64_t& lowest = state.get_block_work(account).lowest_free_margin;
+  lowest = std::min(lowest, get_free_margin(state, account));
+}
+
 // The margins of the group that `position` belongs to.
 inline Margins get_group_margins(const State& state, Account& account, const Position& position) {
   return position.is_isolated() ? compute_position_margins(state.markets[position.market], position)

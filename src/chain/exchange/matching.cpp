@@ -158,10 +158,15 @@ Ledger& MakerSimulator::get_ledger(AccountIndex account) {
 }
 
 int64_t MakerSimulator::fill_order(const Order& order, int64_t max_lots) {
+  Account& account = state_.accounts[order.account];
+  const BlockWork& work = state_.get_block_work(account);
+  const bool is_first_order = !ledgers_.contains(order.account);
   Ledger& ledger = get_ledger(order.account);
+  if (is_first_order)
+    ledger.cross.equity -= std::max<Wide>(Wide{get_free_margin(state_, account)} - work.lowest_free_margin, 0);
   int64_t size = std::min(order.size, max_lots);
   if (order.reduce_only) size = std::min(size, ledger.position.get_closable_lots(order.side));
-  if (size > 0 && !has_expired_switch(state_, order.account, order.market)) {
+  if (size > 0 && !work.has_changed_margin && !has_expired_switch(state_, order.account, order.market)) {
     const FillOutcome outcome = compute_maker_fill(market_, ledger, order, size);
     if (is_fill_allowed(market_, ledger, outcome)) {
       ledger = outcome.ledger;
@@ -185,6 +190,7 @@ std::optional<CancelReason> match(State& state, Market& market, Taker& taker) {
     const Order& order = state.books[index];
     prefetcher.advance(order);
     if (taker.is_liquidation) charge_valuation(state, state.accounts[order.account]);
+    record_free_margin(state, state.accounts[order.account]);
     const Ledger maker_ledger = copy_ledger(state, order.account, market.id);
     const auto trade = plan_trade(state, market, order, maker_ledger, taker,
                                   copy_ledger(state, taker.account, market.id), market.open_interest);

@@ -27,7 +27,8 @@ class MakerSimulator {
 
   // Invalidates references to other accounts' ledgers.
   Ledger& get_ledger(AccountIndex account);
-  // Returns the lots that a taker of `max_lots` would get from `order`, after the earlier fills.
+  // Returns the lots that a taker of `max_lots` would get from `order`, after the earlier fills, even when its
+  // owner's free margin was at its lowest of this block.
   int64_t fill_order(const Order& order, int64_t max_lots);
 
  private:

@@ -45,6 +45,7 @@ TradingResult apply_action(State& state, AccountIndex account, const protocol::S
   }
   position = changed;
   cross = changed_cross;
+  state.get_block_work(owner).has_changed_margin = true;
   emit_settings(state, account, position);
   return {};
 }
@@ -79,6 +80,7 @@ TradingResult apply_action(State& state, AccountIndex account, const protocol::T
 
   owner.set_isolated_margin(*position, position->isolated_margin + amount);
   add_cash(owner, -amount);
+  state.get_block_work(owner).has_changed_margin = true;
   state.queue_review(account);
   emit_settings(state, account, *position);
   return {};

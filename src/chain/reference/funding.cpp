@@ -29,11 +29,24 @@ void Model::pay_funding(AccountIndex account, MarketId market) {
   if (owed != 0) events.push_back({account, FundingEvent{market, to_money(-owed)}});
 }
 
+Integer Model::get_free_margin(AccountIndex account) const {
+  return std::clamp<Integer>(get_usable_equity(account, Group()) - get_initial(account, Group()), -raise_two(62),
+                             raise_two(62));
+}
+
+void Model::record_free_margin(AccountIndex account) {
+  Trader& trader = traders_[account];
+  const bool is_first = std::exchange(trader.free_margin_block, block_count_) != block_count_;
+  const Integer margin = get_free_margin(account);
+  if (is_first || margin < trader.lowest_free_margin) trader.lowest_free_margin = margin;
+}
+
 // max(impact price - mark, 0) x `lots` for the bids (`sign` 1), and the mirror image for the asks. Only orders that
-// rested through the whole block count.
+// rested through the whole block count, with their owner's lowest free margin of the block.
 Integer Model::get_impact_excess(MarketId market, int sign, Integer lots, int64_t& orders_left) {
   Trial trial(*this, market);
   Integer excess;
+  std::set<AccountIndex> owners;
   for (const auto& [priority, key] : listings_[market].books[sign]) {
     const int64_t signed_price = -priority.first;
     const bool cannot_gain = excess <= 0 && signed_price <= sign * listings_[market].mark;
@@ -47,9 +60,13 @@ Integer Model::get_impact_excess(MarketId market, int sign, Integer lots, int64_
     if (order.reduce_only)
       size = static_cast<int64_t>(std::clamp<Integer>(-sign * get_holding(resting.owner, market).size, 0, size));
     const Leg leg = make_maker_leg(resting, size);
-    const bool can_fill =
-        size > 0 && !has_switch_expired(resting.owner, order) && would_allow_fill(leg, order, order.price.value, size);
     trial.save_account(resting.owner);
+    Trader& owner = traders_[resting.owner];
+    if (owners.insert(resting.owner).second && owner.free_margin_block == block_count_)
+      owner.cash -= std::max<Integer>(get_free_margin(resting.owner) - owner.lowest_free_margin, 0);
+    const bool can_fill = size > 0 && owner.margin_change_block != block_count_ &&
+                          !has_switch_expired(resting.owner, order) &&
+                          would_allow_fill(leg, order, order.price.value, size);
     add_open_lots(resting.owner, order, can_fill ? -size : -order.size.value);
     if (!can_fill) continue;
     apply_fill(leg, market, order.price.value, size);

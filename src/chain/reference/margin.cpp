@@ -120,6 +120,7 @@ Refusal Model::act(AccountIndex account, const SetLeverage& action) {
     set_holding(account, action.market, old);
     return TradingRefusal::insufficient_margin;
   }
+  traders_[account].margin_change_block = block_count_;
   return report_settings(account, action.market);
 }
 
@@ -144,6 +145,7 @@ Refusal Model::act(AccountIndex account, const TransferIsolatedMargin& action) {
   holding.margin += amount;
   set_holding(account, action.market, holding);
   traders_[account].cash -= amount;
+  traders_[account].margin_change_block = block_count_;
   queue_review(account);
   return report_settings(account, action.market);
 }

@@ -77,6 +77,7 @@ std::optional<CancelReason> Model::match(AccountIndex account, PlaceOrder& order
     --steps_left;
     const OpenOrder resting = *best;
     if (is_liquidation) charge_valuation(resting.owner);
+    record_free_margin(resting.owner);
     const Step step = plan_step(account, order, resting, is_liquidation);
     if (step.taker_reason) return step.taker_reason;
     if (step.maker_reason) {

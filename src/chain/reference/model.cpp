@@ -43,6 +43,7 @@ void Model::end_block() {
 
 Refusal Model::apply(AccountIndex account, const TradingAction& action) {
   if (account >= traders_.size()) return TradingRefusal::unknown_account;
+  record_free_margin(account);
   const auto market =
       std::visit([](const auto& alternative) { return std::optional<MarketId>(alternative.market); }, action);
   if (market && *market >= listings_.size()) return TradingRefusal::unknown_market;

@@ -209,6 +209,8 @@ class Model {
   Integer get_owed_funding(AccountIndex account, MarketId market) const;
   void deduct_funding(AccountIndex account, MarketId market);
   void pay_funding(AccountIndex account, MarketId market);
+  Integer get_free_margin(AccountIndex account) const;
+  void record_free_margin(AccountIndex account);
   Integer get_impact_excess(MarketId market, int sign, Integer lots, int64_t& orders_left);
   Integer measure_premium(MarketId market, int64_t& shared_orders);
   void settle_funding_hour(MarketId market);

@@ -101,7 +101,10 @@ struct Trader {
   mutable uint64_t valuation_epoch = 0;
   absl::btree_map<ClientOrderId, OpenOrder> resting_orders, triggers;
   uint64_t step_block = 0;
-  int64_t own_step_count = 0;  // In the block whose Model::block_count_ is `step_block`.
+  int64_t own_step_count = 0;        // In the block whose Model::block_count_ is `step_block`.
+  uint64_t margin_change_block = 0;  // The last block with a change of leverage or a transfer of isolated margin.
+  uint64_t free_margin_block = 0;
+  Integer lowest_free_margin;  // In the block whose Model::block_count_ is `free_margin_block`.
   std::map<std::optional<MarketId>, ArmedSwitch> armed_switches;
   std::map<std::optional<MarketId>, FiredSwitch> fired_switches;
   std::set<Group> groups_in_liquidation;
