@@ -1,4 +1,6 @@
 // A paused market, an isolated position, a settlement and unfillable depth move no other money.
+#include <gtest/gtest-spi.h>
+
 #include "exchange/assertions_testing.hpp"
 #include "exchange/limits.hpp"
 
@@ -131,6 +133,22 @@ TEST_F(Containment, KeptMarkIsDistrustedUntilAReportReplacesIt) {
   EXPECT_EQ(describe(exchange.withdraw(trader, to_usd(1'001))), "stale_oracle");
   set_price(10);
   EXPECT_EQ(describe(exchange.withdraw(trader, to_usd(1'001))), "ok");
+}
+
+// The mark of `market` ends at the bystander's entry price, and the loss arose in `other_market`.
+TEST_F(Containment, KnownIssueX34LossThatAKeptMarkHidFallsOnThePausedMarket) {
+  const AccountIndex bystander = add_account(to_usd(2'000));
+  trade(maker, trader, 70, 100, other_market);
+  trade(trader, bystander, 30, 100);
+  set_price(140);
+  ASSERT_TRUE(exchange.set_market_state(market, MarketState::paused));
+  for (uint64_t block = 0; block < 2 * recent_period_blocks; ++block, advance_block()) set_price(120, other_market);
+  ASSERT_TRUE(exchange.set_market_state(market, MarketState::trading));
+  set_price(100);
+  advance_block();
+  const Money equity = get_view(bystander).equity;
+  EXPECT_EQ(equity, to_usd(1'580));
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(equity, to_usd(2'000)) << "X34: the bystander paid another market's loss", "X34: ");
 }
 
 TEST_F(Containment, StaleWrongMarkHidesNoLoss) {
