@@ -91,6 +91,8 @@ test("V46, V47: an unsafe configuration is refused with its cause", async () => 
     [formatPair('pointer = "price"'), /"price" does not start with \//],
     [formatPair('symbol = "BTC"'), /pointer is missing/],
     [formatPair('pointer = "/price", symbol = "1000BTC"'), /set multiplier/],
+    [formatPair('pointer = "/price", symbol = "1MBTC"'), /set multiplier/],
+    [formatPair('pointer = "/price", symbol = "kBTC"'), /set multiplier/],
     [formatPair('pointer = "/price", multiplier = 0'), /multiplier 0 is not positive/],
     [formatPair('pointer = "/price", multiplier = nan'), /multiplier: expected a finite number/],
   ];
@@ -156,6 +158,34 @@ test("V48: a rate-limited source gets no further request, the others feed on, an
   assert.match(metrics, /^tuvalo_oracle_failed_sources 3$/m);
   assert.match(metrics, /^tuvalo_oracle_degraded_markets 1$/m);
   assert.doesNotMatch(await fetchMetrics(validators[0].http_url), /tuvalo_oracle_failed_sources/);
+});
+
+test("V49: a wrong source cannot join a frozen one that was down during the move", async (context) => {
+  // One price per round. The last one repeats.
+  const prices = { "/frozen": [100, null, 100], "/live": [100, 110, 110], "/wrong": [100, 110, 100] };
+  const { origin, requestCounts } = await startVenue(context, (path) => ({
+    price: prices[path][Math.min(requestCounts[path], 3) - 1],
+  }));
+  await startFeeder(context, formatSources(origin, ["frozen", "live", "wrong"]));
+  await waitUntil("3 rounds have ended", () => requestCounts["/live"] > 3);
+  // A price of 100 would make "live" a failed source.
+  assert.match(await fetchMetrics(validators[0].operator_url), /^tuvalo_oracle_failed_sources 0$/m);
+});
+
+test("V49, V50: a restart gives no outlier its vote back, and ends no rate limit", async (context) => {
+  const prices = { "/frozen": 100, "/live": 110, "/wrong": 110 };
+  const { origin, requestCounts } = await startVenue(context, (path, response) => {
+    if (path === "/banned") response.writeHead(418, { "Retry-After": "600" });
+    return { price: prices[path] };
+  });
+  const path = await writeConfig(formatSources(origin, ["frozen", "live", "wrong", "banned"]));
+  const runRound = async () => (await runTuvaloToExit(["oracle-feeder", "--once", "--config", path])).output;
+  assert.equal(await runRound(), "BTCUSDC 110.0\n");
+  prices["/wrong"] = 100;
+  const outputs = [await runRound(), await runRound()];
+  assert.deepEqual([outputs, requestCounts["/banned"]], [["", ""], 1]);
+  prices["/frozen"] = 110;
+  assert.equal(await runRound(), "BTCUSDC 110.0\n");
 });
 
 test("the example configuration feeds 120 markets with one request per venue and round", async (context) => {

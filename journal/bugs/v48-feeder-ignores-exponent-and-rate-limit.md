@@ -13,4 +13,4 @@ The limits in `docs/oracle.md` come from stored copies of Binance's `rest-api.md
 
 **Tests.** The two tests "V48" of `tests/oracle_feeder.test.js`, and that of the example with 120 markets, fail with release 0.5.0. `RequestBackoffTest` checks each delay.
 
-**Left.** A restart forgets a delay, and so costs one request per source.
+**Left.** A restart forgot a delay, until [V50](v50-feeder-restart-ends-rate-limit.md).

@@ -60,8 +60,10 @@ bool has_array_index(const std::string& pointer) {
       tokens, [](const std::string& token) { return !token.empty() && boost::all(token, boost::is_digit()); });
 }
 
-// Returns the "1000" of a name such as 1000PEPEUSDT or SHIB1000USDT, which quotes that many coins, or else "".
+// Returns the number of coins that a name such as 1000PEPEUSDT, SHIB1000USDT, kPEPE or 1MBABYDOGEUSDT quotes, or "".
 std::string_view find_unit_count(std::string_view name) {
+  if (name.starts_with("1M")) return "1000000";
+  if (name.size() > 1 && name[0] == 'k' && name[1] >= 'A' && name[1] <= 'Z') return "1000";
   const size_t start = name.find("1000");
   if (start == std::string_view::npos) return {};
   return name.substr(start, name.find_first_not_of('0', start + 1) - start);

@@ -34,11 +34,50 @@ OracleFeeder::OracleFeeder(FeederConfig config)
     : config_(std::move(config)),
       validator_(config_.validator_url),
       operator_(config_.operator_url),
+      saved_source_state_(read_source_state(get_source_state_path())),
       freshness_(config_.state_file, clock_) {
   for (const PriceSource& source : config_.sources) {
     RequestBackoff& rate_limit = rate_limits_.try_emplace(source.get_provider(), clock_).first->second;
     source_clients_.emplace_back(source, config_.source_timeout, rate_limit, clock_);
+    source_keys_.push_back(
+        to_hex(crypto::hash_encoded("tuvalo/price-source", source.get_origin(), source.url.target, source.headers)));
+    if (!saved_source_state_) continue;
+    for (const auto& [source_key, resume_time_ms] : saved_source_state_->rate_limits) {
+      if (source_key == source_keys_.back()) rate_limit.restore_delay(resume_time_ms);
+    }
   }
+}
+
+PriceAgreement& OracleFeeder::get_agreement(MarketId market) {
+  const MarketParameters& parameters = markets_[market].parameters;
+  if (const auto entry = agreements_.find(parameters.name); entry != agreements_.end()) return entry->second;
+  PriceAgreement::OutlierTexts outlier_texts;
+  for (const SourceState::Outlier& outlier : saved_source_state_.value_or(SourceState()).outliers) {
+    const size_t source_index = std::ranges::find(source_keys_, outlier.source_key) - source_keys_.begin();
+    if (outlier.market == parameters.name && source_index < source_keys_.size())
+      outlier_texts[source_index] = outlier.text;
+  }
+  const double mark_usd = static_cast<double>(markets_[market].status.oracle_price.value) * get_tick_usd(parameters);
+  return agreements_.try_emplace(parameters.name, config_.agreement, mark_usd, std::move(outlier_texts)).first->second;
+}
+
+// An unreadable file is reported in every round, and is not overwritten.
+Result<> OracleFeeder::save_source_state() {
+  if (!saved_source_state_) return tl::unexpected(saved_source_state_.error());
+  SourceState state;
+  for (const auto& [market, agreement] : agreements_) {
+    for (const auto& [source_index, text] : agreement.get_outlier_texts())
+      state.outliers.push_back({source_keys_[source_index], market, text});
+  }
+  for (size_t index = 0; index < source_keys_.size(); ++index) {
+    const RequestBackoff& rate_limit = rate_limits_.at(config_.sources[index].get_provider());
+    if (rate_limit.get_remaining_delay() > 0s)
+      state.rate_limits.push_back({source_keys_[index], rate_limit.get_resume_time_ms()});
+  }
+  if (state == *saved_source_state_) return {};
+  TUVALO_TRY(write_source_state(get_source_state_path(), state));
+  saved_source_state_ = std::move(state);
+  return {};
 }
 
 // A market's index, name and tick never change. So a round waits for the public listener, which anyone can keep busy,
@@ -57,9 +96,7 @@ Result<> OracleFeeder::refresh_markets() {
 Result<PriceSample> OracleFeeder::read_sample(size_t source_index, const PriceReply& reply, const PriceField& field) {
   const PriceSource& source = config_.sources[source_index];
   const Quote quote = TUVALO_TRY(reply.read_quote(field));
-  const Hash url_hash =
-      crypto::hash_encoded("tuvalo/price-source", source.get_origin(), source.url.target, source.headers);
-  const std::string key = fmt::format("{} {} {}{}{}", to_hex(url_hash), field.market, source.rows_pointer,
+  const std::string key = fmt::format("{} {} {}{}{}", source_keys_[source_index], field.market, source.rows_pointer,
                                       field.symbol.value_or(""), *field.format.price_pointer);
   TUVALO_TRY(freshness_.check_price(key, *quote.price, quote.time, field.format.max_unchanged_time));
   return PriceSample{source_index, quote.usd, json::serialize(*quote.price)};
@@ -84,8 +121,7 @@ void OracleFeeder::collect_samples(size_t source_index, RoundState& state) {
 void OracleFeeder::decide_price(MarketId market, RoundState& state) {
   const MarketParameters& parameters = markets_[market].parameters;
   const auto& [source_count, samples] = state.markets.at(market);
-  const double mark_usd = static_cast<double>(markets_[market].status.oracle_price.value) * get_tick_usd(parameters);
-  PriceAgreement& agreement = agreements_.try_emplace(parameters.name, config_.agreement, mark_usd).first->second;
+  PriceAgreement& agreement = get_agreement(market);
   const std::optional<double> usd = agreement.decide_price(samples);
   std::vector<std::string> sample_texts;
   size_t agreeing_count = 0;
@@ -127,7 +163,9 @@ Result<FeedRound> OracleFeeder::run_round() {
   state.round.is_change_awaited = freshness_.take_awaited_change();
   // Also without a price, so that a test chain does not hide that behind a held one.
   Result<> posted = post_prices(state);
-  if (const Result<> saved = freshness_.save_changes(); !saved) state.round.problems.push_back({saved.error().message});
+  for (const Result<>& saved : {save_source_state(), freshness_.save_changes()}) {
+    if (!saved) state.round.problems.push_back({saved.error().message});
+  }
   // The validator may return on another chain.
   if (!posted) {
     markets_.clear();

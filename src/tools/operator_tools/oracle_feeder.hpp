@@ -10,6 +10,7 @@
 #include "operator_tools/price_agreement.hpp"
 #include "operator_tools/price_freshness.hpp"
 #include "operator_tools/source_client.hpp"
+#include "operator_tools/source_state.hpp"
 
 namespace tuvalo::operator_tools {
 
@@ -52,6 +53,9 @@ class OracleFeeder {
   void collect_samples(size_t source_index, RoundState& state);
   void decide_price(protocol::MarketId market, RoundState& state);
   Result<> post_prices(const RoundState& state);
+  launch::Path get_source_state_path() const { return config_.state_file.string() + ".sources"; }
+  PriceAgreement& get_agreement(protocol::MarketId market);
+  Result<> save_source_state();
 
   FeederConfig config_;
   api::ApiClient validator_;
@@ -59,6 +63,8 @@ class OracleFeeder {
   net::SystemClock clock_;
   std::map<std::string, RequestBackoff> rate_limits_;  // by provider
   std::vector<SourceClient> source_clients_;
+  std::vector<std::string> source_keys_;  // by source index
+  Result<SourceState> saved_source_state_;
   PriceFreshness freshness_;
   std::map<std::string, PriceAgreement> agreements_;  // by market name
   std::vector<protocol::MarketView> markets_;

@@ -12,6 +12,7 @@ bool PriceAgreement::is_in_agreement(const PriceSample& sample, double usd) cons
 std::optional<double> PriceAgreement::decide_price(std::span<const PriceSample> samples) {
   std::vector<PriceSample> votes;
   for (const PriceSample& sample : samples) {
+    latest_samples_[sample.source_index] = sample;
     const auto outlier = outlier_texts_.find(sample.source_index);
     if (outlier == outlier_texts_.end() || outlier->second != sample.text) votes.push_back(sample);
   }
@@ -22,11 +23,11 @@ std::optional<double> PriceAgreement::decide_price(std::span<const PriceSample> 
   const size_t agreeing_count =
       std::ranges::count_if(votes, [&](const PriceSample& vote) { return is_in_agreement(vote, median); });
   if (agreeing_count < rules_.min_source_count || 2 * agreeing_count <= votes.size()) return std::nullopt;
-  for (const PriceSample& sample : samples) {
+  for (const auto& [source_index, sample] : latest_samples_) {
     if (is_in_agreement(sample, median)) {
-      outlier_texts_.erase(sample.source_index);
+      outlier_texts_.erase(source_index);
     } else {
-      outlier_texts_[sample.source_index] = sample.text;
+      outlier_texts_[source_index] = sample.text;
     }
   }
   last_usd_ = median;

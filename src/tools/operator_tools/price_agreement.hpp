@@ -18,20 +18,26 @@ struct PriceSample {
 
 class PriceAgreement {
  public:
-  // `initial_usd` is the market's current mark.
-  PriceAgreement(AgreementRules rules, double initial_usd) : rules_(rules), last_usd_(initial_usd) {}
+  using OutlierTexts = std::map<size_t, std::string>;  // by source index
+
+  // `initial_usd` is the market's current mark, and `outlier_texts` are those of the previous process.
+  PriceAgreement(AgreementRules rules, double initial_usd, OutlierTexts outlier_texts = {})
+      : rules_(rules), last_usd_(initial_usd), outlier_texts_(std::move(outlier_texts)) {}
 
   // `samples` has at most one entry per source.
   std::optional<double> decide_price(std::span<const PriceSample> samples);
   // Whether `sample` lies within `max_deviation_bps` of `usd`.
   bool is_in_agreement(const PriceSample& sample, double usd) const;
+  const OutlierTexts& get_outlier_texts() const { return outlier_texts_; }
 
  private:
   AgreementRules rules_;
   double last_usd_;
   // The text of each source's last outlier. The source may be frozen, so it has no vote while it repeats that text.
   // Otherwise one wrong source could join it, and take the price back.
-  std::map<size_t, std::string> outlier_texts_;
+  OutlierTexts outlier_texts_;
+  // By source index. A source that is down during a move becomes an outlier too, since it may return with this sample.
+  std::map<size_t, PriceSample> latest_samples_;
 };
 
 }  // namespace tuvalo::operator_tools

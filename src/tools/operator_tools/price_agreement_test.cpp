@@ -38,6 +38,14 @@ TEST(PriceAgreementTest, AWrongSourceCannotJoinAFrozenOutlier) {
   EXPECT_EQ(decide_price(agreement, {100.5, 110, 100}), 100.5);
 }
 
+TEST(PriceAgreementTest, AWrongSourceCannotJoinAFrozenSourceThatWasDownDuringTheMove) {
+  PriceAgreement agreement({}, 100);
+  ASSERT_EQ(decide_price(agreement, {100, 100, 100}), 100);
+  ASSERT_EQ(decide_price(agreement, {110, 110}), 110);
+  EXPECT_EQ(decide_price(agreement, {110, 100, 100}), std::nullopt);
+  EXPECT_EQ(decide_price(agreement, {110, 100, 110}), 110);
+}
+
 TEST(PriceAgreementTest, AnOutlierVotesAgainOnceTheOthersReturnToIt) {
   PriceAgreement agreement({}, 100);
   ASSERT_EQ(decide_price(agreement, {100, 110, 110}), 110);

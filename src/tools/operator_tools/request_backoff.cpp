@@ -44,6 +44,17 @@ std::optional<Duration> parse_retry_after(const net::HttpFields& headers, uint64
 
 }  // namespace
 
+void RequestBackoff::extend_delay(Duration delay) {
+  resume_time_ = std::max(resume_time_, clock_.get_now() + delay);
+  resume_time_ms_ = static_cast<int64_t>(clock_.get_wall_time_ms()) +
+                    std::chrono::ceil<std::chrono::milliseconds>(get_remaining_delay()).count();
+}
+
+void RequestBackoff::restore_delay(int64_t resume_time_ms) {
+  const auto now_ms = static_cast<int64_t>(clock_.get_wall_time_ms());
+  if (resume_time_ms > now_ms) extend_delay(std::min<int64_t>(resume_time_ms - now_ms, max_retry_after / 1ms) * 1ms);
+}
+
 Duration RequestBackoff::count_failure(Duration initial, Duration max) {
   const Duration delay = std::min(max, initial * (int64_t{1} << failure_count_));
   failure_count_ = std::min(failure_count_ + 1, 20U);

@@ -16,14 +16,19 @@ class RequestBackoff {
   void record_failure();
   // Obeys `response` if its status or its Retry-After header reports a rate limit, and returns whether it does.
   bool record_rate_limit(const net::HttpResponse& response);
+  // The Unix time at which the last delay ends, or 0 if there was none.
+  int64_t get_resume_time_ms() const { return resume_time_ms_; }
+  // Continues a delay of the previous process.
+  void restore_delay(int64_t resume_time_ms);
 
  private:
-  void extend_delay(Duration delay) { resume_time_ = std::max(resume_time_, clock_.get_now() + delay); }
+  void extend_delay(Duration delay);
   // Returns `initial`, doubled for each earlier consecutive failure, up to `max`.
   Duration count_failure(Duration initial, Duration max);
 
   const Clock& clock_;
   Instant resume_time_;
+  int64_t resume_time_ms_ = 0;
   unsigned failure_count_ = 0;
 };
 
