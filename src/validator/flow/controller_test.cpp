@@ -109,6 +109,17 @@ TEST_F(ControllerTest, EachOverloadedStageRunsAtItsCapacityWithAShortQueueAndIsN
   }
 }
 
+TEST_F(ControllerTest, AnOverdraftEndsWhenItsOrdersHaveLeftTheQueue) {
+  queues[2].orders_per_second = 10'000;
+  offer_load(20'000, 4s);
+  ASSERT_EQ(grant.bottleneck, Stage::verification);
+  lane.admitted_count += 4 * grant.pace->reserve_count;
+  for (ModelQueue& queue : queues) queue.departures.clear();
+  lane.complete_orders(Stage::execution, lane.admitted_count);
+  compute_free_counts();
+  EXPECT_GE(grant.pace.value().admission_limit, lane.admitted_count);
+}
+
 TEST_F(ControllerTest, SlightOverloadIsFoundBeforeTheQueueIsLong) {
   network.orders_per_second = 10'000;
   for (int step = 0; step < 300; ++step) {

@@ -149,6 +149,8 @@ std::optional<Pace> StageQueue::update(Instant now, Duration elapsed, int64_t ad
   const auto count_orders = [rate](Duration duration) {
     return rate * std::chrono::duration<double>(duration).count();
   };
+  // An overdraft stands for queued orders. Repaying it after the queue has drained would only prolong the pressure.
+  if (!is_drain_forced && get_oldest_age(now) <= base_delay_) admission_limit_ = std::max(admission_limit_, admitted);
   if (is_blocked || admission_limit_ - admitted < count_orders(exhaustion_margin)) apply_pressure(now);
   const double reserve = count_orders(options_.target_queue_delay);
   admission_limit_ =
