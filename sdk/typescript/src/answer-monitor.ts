@@ -21,7 +21,7 @@ export class AnswerMonitor {
   private preconfirmationTimeMs = -Infinity;
   private refusalTimeMs = -Infinity;
   private overloadStartMs = -Infinity;
-  private sharedSilenceTimeMs = -Infinity;
+  sharedSilenceTimeMs = -Infinity;
   private meanLatencyMs = 0;
   private latencyTimeMs = -Infinity;
   private refusals: Streak | undefined;

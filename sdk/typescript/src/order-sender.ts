@@ -155,7 +155,10 @@ export class OrderSender {
     for (const order of newOrders) this.requestTimesMs.set(order, sendTimeMs);
     if (this.requestTimesMs.size > 0) this.scheduleFlush(hedgeDelayMs);
     // An ingress that is silent too is no better path.
-    const waitMs = this.session.lastReplyTimeMs - (this.tracker.getOldestUnconfirmedTimeMs() ?? Infinity);
+    const { lastReplyTimeMs, answers } = this.session;
+    const startMs = Math.max(this.tracker.getOldestUnconfirmedTimeMs() ?? Infinity, answers.sharedSilenceTimeMs);
+    // A wait on the light path shows no fault of the direct path.
+    const waitMs = Math.min(lastReplyTimeMs - startMs, nowMs - this.lightEndTimeMs);
     if (waitMs > this.session.scaleTimeout(directTimeoutMs)) this.lightEndTimeMs = nowMs + lightDurationMs;
   }
 

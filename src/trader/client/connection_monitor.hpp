@@ -44,6 +44,8 @@ class ConnectionMonitor {
   }
 
   Instant get_frame_time() const { return frame_time_; }
+  // The latest time at which no validator had answered a probe.
+  Instant get_shared_silence_time() const { return shared_silence_time_; }
   // Added to timeouts while pre-confirmations are queued, since a move or a forwarded copy would lengthen the queues.
   Duration get_queue_allowance() const;
   Duration get_connect_timeout() const { return timeouts_.connect * get_backoff_factor(); }

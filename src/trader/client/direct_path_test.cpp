@@ -122,6 +122,19 @@ TEST_F(DirectPathTest, APauseOfAllValidatorsCausesNoMove) {
   EXPECT_THAT(trader.errors, IsEmpty());
 }
 
+TEST_F(DirectPathTest, APauseOfAllValidatorsKeepsTheDirectPath) {
+  become_direct();
+  // The primary's first reply precedes those of the leaders.
+  for (size_t index = 0; index < chain.validators.size(); ++index) {
+    chain.loop.server_delays[ScriptedChain::get_port(index)] = index == 0 ? 150ms : 200ms;
+  }
+  send_orders_for(100ms);
+  chain.loop.server_delays.clear();
+  ASSERT_TRUE(trader.wait_until_resolved());
+  ASSERT_TRUE(chain.loop.run_until([&] { return chain.get_upcoming_leader(0) == 1; }));
+  EXPECT_EQ(trader.measure_preconfirmation(account), 4ms);
+}
+
 TEST_F(DirectPathTest, PreconfirmedOrdersOfADeadValidatorAreRepeatedAtOnce) {
   become_direct();
   chain.is_halted = true;

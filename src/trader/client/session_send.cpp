@@ -135,7 +135,9 @@ void Session::request_promises(OrderPacket& new_orders, uint64_t first_new_numbe
   if (!oldest) return;
   set_timer(router_.get_retry_time(now, *oldest));
   const Link* primary = connector_.get_primary();
-  if (primary != nullptr && monitor_.get_frame_time() - oldest->send_time >
+  // A wait on the light path, or while the primary was silent too, shows no fault of the direct path.
+  const Instant start_time = std::max({oldest->send_time, light_end_time_, monitor_.get_shared_silence_time()});
+  if (primary != nullptr && monitor_.get_frame_time() - start_time >
                                 direct_timeout + 2 * primary->get_round_trip() + monitor_.get_queue_allowance()) {
     light_end_time_ = now + light_duration;
   }
