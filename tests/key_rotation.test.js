@@ -163,6 +163,7 @@ test("a verifier whose configuration lists a validator's tls.key admits it", asy
   const configPath = join(devnet.directory, "verifier-1/config.toml");
   await writeFile(configPath, (await readFile(configPath, "utf8")).replace(/^consensus_key.*$/m, keyLine));
   await devnet.runCommand("start");
+  await waitUntil("validator 1 is healthy", () => fetchJson(`${validators[1].http_url}/v1/health`));
   await waitForVerifier(validators[1]);
 });
 
@@ -280,4 +281,23 @@ test("a jailed validator degrades the status, and its node serves no old state",
     const unjail = runTuvalo("stake", "unjail", "--url", url, "--keys", getPath(devnet, 4, "keys"));
     await assert.rejects(unjail, /not in the validator set .*jailed/);
   });
+});
+
+test("V60: status does not count a stopped validator whose HTTP address reaches another", async (context) => {
+  const { devnet, validators } = await startDevnet(context, "--epoch-blocks", 50, "--observers", 0);
+  const [server] = validators;
+  const address = new URL(server.http_url).host;
+  await runUpdate(devnet, 3, server, "--http-address", address);
+  await waitUntil(
+    "the address is in force",
+    async () => (await fetchJson(`${server.http_url}/v1/chain`))?.validators[3].http_address === address,
+  );
+  await devnet.runCommand("down", "--validator", 3);
+
+  const { output } = await runTuvaloToExit(["status", "--url", server.http_url, "--json"]);
+  const status = JSON.parse(output);
+  assert.equal(status.validators[3].error, `validator 0 answers at ${address}, expected validator 3`);
+  assert.equal(status.validators[0].error, undefined);
+  assert.notEqual(status.health, "healthy");
+  assert.ok(status.voting_stake_share <= 0.75, `voting_stake_share is ${status.voting_stake_share}`);
 });

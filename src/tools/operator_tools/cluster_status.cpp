@@ -52,6 +52,8 @@ NodeStatus read_node_status(const json::value& reply) {
   visit_optional_fields(status, [&]<class T>(std::string_view name, T& field) {
     if (reply.as_object().contains(name)) field = read_field<T>(reply, name);
   });
+  if (reply.as_object().contains("validator_index"))
+    status.validator_index = read_field<std::optional<uint64_t>>(reply, "validator_index");
   return status;
 }
 
@@ -86,10 +88,18 @@ Result<NodeStatus> fetch_node_status(const std::string& url, Duration timeout) {
   return fetch_json(url, "/v1/status", timeout, read_node_status);
 }
 
+// A member chooses its own `http_address`, which may reach another member's node.
+Result<NodeStatus> fetch_validator_status(const ValidatorProbe& validator, Duration timeout) {
+  NodeStatus status = TUVALO_TRY(fetch_node_status("http://" + validator.http_address, timeout));
+  if (status.validator_index.value_or(validator.index) == validator.index) return status;
+  return make_error("validator {} answers at {}, expected validator {}", *status.validator_index,
+                    validator.http_address, validator.index);
+}
+
 void probe_validators(std::span<ValidatorProbe> validators, Duration timeout) {
   std::vector<std::future<Result<NodeStatus>>> replies;
   for (const ValidatorProbe& validator : validators) {
-    replies.push_back(std::async(std::launch::async, fetch_node_status, "http://" + validator.http_address, timeout));
+    replies.push_back(std::async(std::launch::async, fetch_validator_status, validator, timeout));
   }
   for (size_t index = 0; index < replies.size(); ++index) validators[index].status = replies[index].get();
 }

@@ -28,6 +28,7 @@ struct NodeStatus {
   bool is_clock_synchronized = true;
   bool is_quorum_reachable = true;
   bool is_deposit_queue_lost = false;
+  std::optional<uint64_t> validator_index{};  // empty for a node outside the validator set
 
   // What is wrong besides `state` and `is_voting`.
   std::vector<std::string> list_problems() const;

@@ -30,8 +30,9 @@ struct ValidatorStatus {
   bool is_clock_synchronized() const { return abs(clock_offset) <= 1s; }
   protocol::ProtocolVersion protocol_version = protocol::first_protocol_version;  // of `epoch`
   bool is_member = true;                                                          // of the set of `newest_known_epoch`
-  bool is_state_current = false;       // false while a later state is to be expected from peers
-  bool is_deposit_queue_lost = false;  // see DepositFile::is_lost()
+  bool is_state_current = false;                        // false while a later state is to be expected from peers
+  bool is_deposit_queue_lost = false;                   // see DepositFile::is_lost()
+  std::optional<protocol::ValidatorIndex> own_index{};  // in the set of `newest_known_epoch`
 };
 
 // The references must outlive the validator.

@@ -124,7 +124,8 @@ void ValidatorCore::update_status() {
                          consensus.is_voting() && !ledger.is_log_stuck && connectivity != health::Connectivity::cut_off,
                          committees_.back()->get_epoch()};
   status.history = ledger.history;
-  status.is_member = find_own_member() != nullptr;
+  if (const protocol::ValidatorInfo* member = find_own_member()) status.own_index = member->index;
+  status.is_member = status.own_index.has_value();
   status.is_age_estimated = age.is_estimated;
   status.is_quorum_reachable = connectivity == health::Connectivity::quorum;
   // Without a quorum, its own newest state is the best that a validator can have.

@@ -52,6 +52,7 @@ net::HttpResponse ValidatorHttp::make_status_response(bool is_health_check) cons
                                   {"protocol_version", status.protocol_version},
                                   {"supported_protocol_version", protocol::get_supported_version()},
                                   {"leader", status.leader},
+                                  {"validator_index", boost::json::value_from(status.own_index)},
                                   {"is_voting", status.is_voting},
                                   {"is_quorum_reachable", status.is_quorum_reachable},
                                   {"clock_offset_ms", status.clock_offset / 1ms},
