@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include <charconv>
+#include <cmath>
 #include <map>
 
 namespace tuvalo::gateway {
@@ -91,6 +93,31 @@ bool contains_name(ParameterNames names, std::string_view name) {
   return std::ranges::any_of(names, [&](std::string_view known) { return is_equal_ignoring_case(known, name); });
 }
 
+// Returns NaN unless `text` is a number.
+double parse_number(std::string_view text) {
+  double number = NAN;
+  return std::from_chars(text.begin(), text.end(), number).ptr == text.end() ? number : NAN;
+}
+
+// ccxt's WebSocket methods send each of its own options beside the Binance parameter to which they translate it.
+// Returns whether `name` is such an option, and the other parameters already have its effect.
+bool is_redundant_option(const Parameters& parameters, ParameterNames names, std::string_view name,
+                         std::string_view value) {
+  const auto has_name = [&](std::string_view option) { return is_equal_ignoring_case(name, option); };
+  if (has_name("clientOrderId"))
+    return parameters.find_any({"origClientOrderId", "newClientOrderId", "clientAlgoId"}) == value;
+  if (!contains_name(names, "timeInForce")) return false;
+  if (has_name("hedged")) return value == "false";
+  if (has_name("postOnly"))
+    return value == (is_equal_ignoring_case(parameters.find("timeInForce").value_or(""), "GTX") ? "true" : "false");
+  if (!has_name("stopLossPrice") && !has_name("takeProfitPrice")) return false;
+  // ccxt rounds the trigger price to the tick, and not the option.
+  constexpr double max_rounding_error = 0.001;
+  const double trigger_price = parse_number(parameters.find_any({"stopPrice", "triggerPrice"}).value_or(""));
+  return parameters.find("type").value_or("").starts_with(has_name("stopLossPrice") ? "STOP" : "TAKE_PROFIT") &&
+         std::abs(parse_number(value) / trigger_price - 1) <= max_rounding_error;
+}
+
 tl::unexpected<ApiError> make_unknown_parameter_error(std::string_view name, ParameterNames names) {
   // Binance defines these, for features that the chain lacks.
   constexpr std::string_view unsupported_names[] = {"callbackRate", "activationPrice", "activatePrice",
@@ -149,8 +176,8 @@ ParameterNames find_parameter_names(std::string_view route_name) {
 
 ApiResult<> check_known_parameters(const Parameters& parameters, ParameterNames names) {
   for (const auto& [name, value] : parameters.get_all()) {
-    if (!value.empty() && !contains_name(names, name) && !contains_name(common_names, name))
-      return make_unknown_parameter_error(name, names);
+    if (value.empty() || contains_name(names, name) || contains_name(common_names, name)) continue;
+    if (!is_redundant_option(parameters, names, name, value)) return make_unknown_parameter_error(name, names);
   }
   for (const auto& [name, other_name] : synonyms) {
     const std::optional<std::string_view> value = parameters.find(name);
