@@ -20,7 +20,7 @@ after(async () => {
 });
 
 test("G47: each option of ccxt's WebSocket methods has its effect", async () => {
-  const options = { clientOrderId: "maker", postOnly: true, hedged: false };
+  const options = { clientOrderId: "maker", postOnly: true, hedged: false, selfTradePrevention: "EXPIRE_MAKER" };
   const { id } = await exchange.createOrderWs(BTC, "limit", "buy", 0.01, 99_000, options);
   assert.equal((await getOrder(gateway, "maker")).timeInForce, "GTX");
   assert.equal((await exchange.fetchOrderWs(undefined, BTC, { clientOrderId: "maker" })).id, id);
@@ -36,6 +36,13 @@ test("G47: each option of ccxt's WebSocket methods has its effect", async () => 
     const order = await getOrder(gateway, name);
     assert.deepEqual([order.type, order.stopPrice], [type, stopPrice]);
   }
+});
+
+test("G47: ccxt's options that select an endpoint are accepted", async () => {
+  const { total } = await exchange.fetchBalance();
+  assert.deepEqual((await exchange.fetchBalance({ useV2: true })).total, total);
+  assert.deepEqual((await exchange.fetchBalanceWs({ type: "future" })).total, total);
+  assert.match((await gateway.call("GET", "/fapi/v1/openOrders", { type: "LIMIT" })).msg, /Unknown parameter 'type'/);
 });
 
 test("G47: an option whose effect the other parameters lack is refused by name", async () => {

@@ -106,7 +106,12 @@ bool is_redundant_option(const Parameters& parameters, ParameterNames names, std
   const auto has_name = [&](std::string_view option) { return is_equal_ignoring_case(name, option); };
   if (has_name("clientOrderId"))
     return parameters.find_any({"origClientOrderId", "newClientOrderId", "clientAlgoId"}) == value;
+  // These two have selected the endpoint.
+  if (has_name("useV2")) return value == "true" || value == "false";
+  if (has_name("type")) return value == "swap" || value == "future";
   if (!contains_name(names, "timeInForce")) return false;
+  if (has_name("selfTradePrevention"))
+    return is_equal_ignoring_case(parameters.find("selfTradePreventionMode").value_or(""), value);
   if (has_name("hedged")) return value == "false";
   if (has_name("postOnly"))
     return value == (is_equal_ignoring_case(parameters.find("timeInForce").value_or(""), "GTX") ? "true" : "false");
