@@ -34,8 +34,8 @@ function(tuvalo_use_precompiled_headers directory)
       get_target_property(libraries ${target} LINK_LIBRARIES)
       if("GTest::gmock" IN_LIST libraries)
         target_precompile_headers(${target} REUSE_FROM precompiled_test)
-        # Tests spend their time in the libraries. At this level g++ 12 warns wrongly of every copied variant.
-        target_compile_options(${target} PRIVATE -O1 $<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized>)
+        # Tests spend their time in the libraries. At this level g++ 12 gives false warnings on variants and strings.
+        target_compile_options(${target} PRIVATE -O1 "$<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized;-Wno-array-bounds>")
       else()
         target_precompile_headers(${target} REUSE_FROM precompiled_library)
       endif()

@@ -13,7 +13,9 @@ at the time of writing. `make format` generates this index.
 - [Batch log: a short sync before each vote](decisions/batch-log.md)
 - [A block age that cannot be too low](decisions/block-age.md)
 - [Block time when clocks are wrong](decisions/block-time.md)
+- [The bridge contract](decisions/bridge-contract.md)
 - [Browser pages](decisions/browser-pages.md)
+- [The build's time](decisions/build-time.md)
 - [Pre-confirming a burst](decisions/burst-latency.md)
 - [What floods of reads and bulk work cost other traders](decisions/bystanders.md)
 - [Catching up](decisions/catch-up.md)
@@ -39,11 +41,14 @@ at the time of writing. `make format` generates this index.
 - [Finality after direct promises](decisions/finality.md)
 - [One flow controller](decisions/flow-control.md)
 - [A table of multiples for each frequent key](decisions/frequent-keys.md)
+- [Freezing protocol versions 1 to 3](decisions/frozen-rules.md)
+- [Old rules leave the live code](decisions/frozen-versions.md)
 - [Fuzzing behind the decoders](decisions/fuzzing.md)
 - [The gateway's state and latency](decisions/gateway.md)
 - [What a bot concludes from the gateway's answers](decisions/gateway-answers.md)
 - [A safe retry after a power loss, without a disk wait](decisions/gateway-durability.md)
 - [Where the gateway's added time goes](decisions/gateway-latency.md)
+- [What a gateway's lists say about rows that it lacks](decisions/gateway-list-completeness.md)
 - [Checking histories](decisions/history-check.md)
 - [Limits of the HTTP server, and name lookups](decisions/http-limits.md)
 - [Which batches a validator keeps and accepts](decisions/lane-retention.md)
@@ -55,20 +60,27 @@ at the time of writing. `make format` generates this index.
 - [Finding accounts under water](decisions/liquidation-discovery.md)
 - [The load generator](decisions/load-generator.md)
 - [40,000 separate connections](decisions/many-connections.md)
+- [Moving marks so that nobody goes bankrupt](decisions/mark-moves.md)
 - [The cost of a message, a batch and a block](decisions/message-costs.md)
 - [One history checker](decisions/one-history-checker.md)
+- [One identity per validator](decisions/one-identity-per-validator.md)
+- [One reference model for the tests and the audit](decisions/one-reference-model.md)
 - [Padding a block's outputs](decisions/output-padding.md)
 - [Overload: refuse early, and keep clients where they are](decisions/overload.md)
 - [Packaging](decisions/packaging.md)
 - [Resuming after a long partition](decisions/partitions.md)
 - [One peer thread was the limit, not the links](decisions/peer-threads.md)
+- [When price sources agree](decisions/price-agreement.md)
 - [Evidence of a broken promise](decisions/promise-evidence.md)
 - [Where a pre-confirmation's time went](decisions/promise-latency.md)
+- [Protective orders](decisions/protective-orders.md)
 - [Changing the protocol of a running chain](decisions/protocol-upgrades.md)
 - [Starting new chains on protocol version 3](decisions/protocol-version-3.md)
+- [The formats of protocol version 4, on paper](decisions/protocol-version-4-formats.md)
 - [Numbers that showed order contents](decisions/public-numbers.md)
 - [Replay evicted the batches of an unexecuted block](decisions/recovered-batches.md)
 - [Resolving a broker's orders after an overload](decisions/recovery-at-scale.md)
+- [Refusing unknown input](decisions/refusing-unknown-input.md)
 - [Signing again after a restart](decisions/restart-rule.md)
 - [Result store: history without memory](decisions/result-store.md)
 - [Safety file: telling a torn write from damage](decisions/safety-file.md)
@@ -88,19 +100,26 @@ at the time of writing. `make format` generates this index.
 - [Keeping a trader's actions in order](decisions/streams.md)
 - [Order ids for programs that exit after one order](decisions/terminal-order-ids.md)
 - [Thread priorities](decisions/thread-priorities.md)
+- [Funding from the time-weighted premium](decisions/time-weighted-funding.md)
 - [The TLS transport](decisions/tls-transport.md)
 - [Writing the TypeScript SDK from the documents](decisions/typescript-sdk-from-docs.md)
 - [The TypeScript SDK's speed](decisions/typescript-sdk-speed.md)
+- [The trading page never retries an order](decisions/unresolved-actions.md)
+- [Account updates for hours](decisions/update-retention.md)
 - [Checking the upgrade from release 0.4.0](decisions/upgrade-from-0.4.0.md)
 - [Changing the validator set without losing the quorum](decisions/validator-set-changes.md)
 - [Curve arithmetic on eight values at once](decisions/vector-curve-arithmetic.md)
 - [The last verdict of a block](decisions/verdict-latency.md)
+- [Did the fixes of protocol version 4 cost speed?](decisions/version-4-speed-check.md)
 - [Simulate whole nodes, not only state machines](decisions/whole-node-simulation.md)
 - [Withdrawal authorizations without another round of signatures](decisions/withdrawal-authorization.md)
 - [Work and state in the exchange](decisions/work-and-collateral.md)
 
 ## Bugs
 
+- [O11: A leader with a slow disk promised orders that expired below its block](bugs/O11-promise-expires-below-its-block.md)
+- [O20: Rationing lasted 0.8 s longer than an overload](bugs/O20-overdraft-prolongs-rationing.md)
+- [O21: Clients left the direct path after a pause of all validators](bugs/O21-pause-ends-the-direct-path.md)
 - [C1: deliveredHeight ran ahead of the emitted updates](bugs/c1-delivered-height.md)
 - [C2: a stop placed after a fill was not reduce-only](bugs/c2-stop-default.md)
 - [C3: order cancel called an open order not open](bugs/c3-cancel-not-open.md)
@@ -155,6 +174,8 @@ at the time of writing. `make format` generates this index.
 - [C53: the SDKs said `live` for seconds of a halt or partition](bugs/c53-live-in-a-second-halt.md)
 - [C54: the SDKs could not connect to an old chain](bugs/c54-connect-timeout-on-an-old-chain.md)
 - [C55: a cancel expires after a large read on a slow link (open)](bugs/c55-order-expires-after-a-slow-read.md)
+- [C56: misspelled fields and parameters were silently ignored](bugs/c56-unknown-fields-ignored.md)
+- [C57: the example maker's dead-man switch cancelled a stop-loss after the program had exited](bugs/c57-switch-cancels-stop.md)
 - [D1: a debited withdrawal had no proof](bugs/d1-unprovable-withdrawal.md)
 - [D2: history left with the old validator set](bugs/d2-history-lost-with-the-old-set.md)
 - [D3: the backfill gave up while the only holder was down](bugs/d3-backfill-gave-up.md)
@@ -187,6 +208,7 @@ at the time of writing. `make format` generates this index.
 - [D30: an observer without its index served another chain's blocks](bugs/d30-observer-serves-other-chain.md)
 - [D31: an observer reported damage after a block without outputs](bugs/d31-empty-record-called-damaged.md)
 - [D32: after a power loss in a catch-up, a validator joined a shorter branch](bugs/d32-power-loss-in-catch-up-joins-fork.md)
+- [D33: a running node that had lost a file of history stayed healthy](bugs/d33-lost-history-file-stays-healthy.md)
 - [F1: the search for refusals flooded overloaded links](bugs/f1-refusal-search-floods-links.md)
 - [F2: one abandoned proposal failed two more rounds](bugs/f2-abandoned-proposal-fails-later-rounds.md)
 - [G1: A failed cancel cancelled the resent order](bugs/g1-failed-cancel-kills-retry.md)
@@ -230,6 +252,9 @@ at the time of writing. `make format` generates this index.
 - [G40: A live gateway served an old mark as fresh](bugs/g40-old-mark-served-as-fresh.md)
 - [G41: `availableBalance` counted collateral that a paused position holds](bugs/g41-available-balance-ignores-held-collateral.md)
 - [G42: A gateway with at most a third of stake reachable did not start](bugs/g42-no-start-with-one-validator.md)
+- [G43: A new journal gave a part of the history as the whole](bugs/g43-new-journal-omits-earlier-rows.md)
+- [G44: The account's unrealized profit differed from the sum of its positions'](bugs/g44-unrealized-profit-ignores-funding.md)
+- [G47: ccxt's WebSocket methods failed with their documented options](bugs/g47-ccxt-websocket-options-refused.md)
 - [K1: an order was dropped although its leader kept the promise](bugs/k1-stream-wait.md)
 - [K2: A long outage lost trades and invented prices](bugs/k2-outage-loses-trades.md)
 - [K3: Orders stayed unknown in the gateway](bugs/k3-gateway-unknown-orders.md)
@@ -338,6 +363,14 @@ at the time of writing. `make format` generates this index.
 - [V42: a partial partition stopped prices and deposits while blocks went on](bugs/v42-partial-partition-stops-prices.md)
 - [V43: votes to resume from before a settlement passed cancelled it](bugs/v43-old-resume-cancels-settlement.md)
 - [V44: a frozen first price was fed if its timestamp lay in the future](bugs/v44-feeder-trusts-future-timestamp.md)
+- [V45: a member that named others' retired TLS keys halted the chain](bugs/v45-claimed-retired-tls-keys.md)
+- [V46: one wrong price source of three emptied a trader's account](bugs/v46-feeder-averages-conflicting-sources.md)
+- [V47: a market got the next symbol's price](bugs/v47-feeder-reads-price-by-row.md)
+- [V48: the feeder ignored exponents and rate limits](bugs/v48-feeder-ignores-exponent-and-rate-limit.md)
+- [V49: one wrong source took a price back to a frozen source's value](bugs/v49-wrong-source-joins-frozen-one.md)
+- [V50: each start of the feeder sent a request into a ban](bugs/v50-feeder-restart-ends-rate-limit.md)
+- [V51: the feeder took `kPEPE` and `1MBABYDOGEUSDT` for the price of one coin](bugs/v51-feeder-misses-unit-prefixes.md)
+- [V60: `tuvalo status` counted one node for two validators](bugs/v60-status-counts-another-node.md)
 - [W1: The ticket executed a resent order twice](bugs/w1-ticket-repeats-order.md)
 - [W2: The error of a repeated request was shown as a refusal](bugs/w2-browser-repeats-request.md)
 - [W3: An unresolved id swallowed a later order](bugs/w3-unresolved-id-swallows-order.md)
@@ -354,6 +387,9 @@ at the time of writing. `make format` generates this index.
 - [W20: The page took an earlier order for the outcome of a later one](bugs/w20-earlier-order-shown-as-outcome.md)
 - [W21: A reduce-only order was confirmed by an earlier plain one](bugs/w21-retry-with-other-options.md)
 - [W22: The page said "No open orders" although it had not read them](bugs/w22-unread-orders-shown-as-none.md)
+- [W23: A retry after a reload bought twice](bugs/w23-reload-changes-the-retry.md)
+- [W24: A deliberate equal order was not sent](bugs/w24-equal-order-is-not-sent.md)
+- [W25: A cancel lost its notice on a reload](bugs/w25-cancel-notice-lost-on-reload.md)
 - [X1: a price gap in two markets killed every validator](bugs/x1-overdrawn-budget.md)
 - [X2: the insurance fund went negative, and no later snapshot loaded](bugs/x2-negative-fund.md)
 - [X2: snapshots that could not be loaded replaced those that could](bugs/x2-unloadable-snapshots.md)
@@ -399,7 +435,18 @@ at the time of writing. `make format` generates this index.
 - [X42: a stop spent profit that a bankrupt account could not pay](bugs/x42-safe-close-spends-reserve.md)
 - [X43: an announced settlement price let anyone take the insurance fund](bugs/x43-announced-settlement.md)
 - [X44: collateral that a stale or paused position held back left through a trade](bugs/x44-held-collateral-leaves-by-trade.md)
-- [X45: the fund pays a trader's own bid on a thin book (open)](bugs/x45-fund-pays-own-bid.md)
+- [X45: the fund pays a trader's own bid on a thin book](bugs/x45-fund-pays-own-bid.md)
 - [X46: a replaced settlement's price stayed reserved](bugs/x46-replaced-settlement-keeps-reserve.md)
 - [X47: a settlement that passed during a pause reserved nothing](bugs/x47-paused-settlement-has-no-reserve.md)
-- [X48: a settlement's reserve can cancel a stop in another market (partly fixed)](bugs/x48-reserve-cancels-stop.md)
+- [X48: a settlement's reserve can cancel a stop in another market](bugs/x48-reserve-cancels-stop.md)
+- [X49: after a price spike, a matched pair withdraws the market's insurance budget](bugs/x49-fund-pays-matched-pair.md)
+- [X50: funding was sampled at predictable instants](bugs/x50-predictable-funding-samples.md)
+- [X51: a reversal cancelled the stop of the new position](bugs/x51-reversal-cancels-stop.md)
+- [X52: a deposit to a mistyped account id was credited to nobody](bugs/x52-account-id-without-checksum.md)
+- [X53: the liquidation price ignored the next margin tier](bugs/x53-liquidation-price-ignores-tiers.md)
+- [X54: a market order needed margin for its whole slippage cap](bugs/x54-market-order-charged-slippage.md)
+- [X56: a cascade's time grows faster than its size](bugs/x56-cascade-is-quadratic.md)
+- [X57: one trader could freeze every mark and all liquidations](bugs/x57-trader-freezes-marks.md)
+- [X58: failing fill-or-kill trigger orders delayed other accounts' stops](bugs/x58-failed-checks-delay-stops.md)
+- [X59: the available amount ignored held equity while a mark lagged](bugs/x59-available-ignores-held-equity.md)
+- [X60: funding counted a bid whose owner had margin only between blocks](bugs/x60-funding-counts-bid-without-margin.md)

@@ -18,7 +18,7 @@ class PrunedUpdatesTest : public testing::Test {
   }
 
   // Validator i has pruned the first `pruned_counts[i]` updates, and is busy while `is_busy(i)`.
-  void prune_updates(std::vector<size_t> pruned_counts, const std::function<bool(size_t)>& is_busy = nullptr) {
+  void prune_updates(const std::vector<size_t>& pruned_counts, const std::function<bool(size_t)>& is_busy = nullptr) {
     chain.loop.filter_server_frame = [=, this](uint16_t port, Bytes& frame) {
       auto message = decode<protocol::ValidatorMessage>(frame).value();
       auto* reply = std::get_if<protocol::UpdatesReply>(&message);

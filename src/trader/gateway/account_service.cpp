@@ -263,7 +263,7 @@ void AccountService::wait_for_outcome(LocalOrderId id, CompletionHandler on_done
   });
 }
 
-void AccountService::wait_for_earlier_requests(CompletionHandler on_done) {
+void AccountService::wait_for_earlier_requests(const CompletionHandler& on_done) {
   const auto wait_for_actions = [this, on_done] {
     const auto have_outcomes = [this, sequence = store_.get_last_sequence()] {
       return !store_.has_pending_action_up_to(sequence) && is_synchronized();

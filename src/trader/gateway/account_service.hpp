@@ -114,7 +114,7 @@ class AccountService final : private client::Listener {
   // Also, no order whose record was lost can still execute, so one that the store lacks does not exist.
   void wait_for_lost_orders(CompletionHandler on_done);
   // Also, every request that the gateway has taken so far has had its effect or never will.
-  void wait_for_earlier_requests(CompletionHandler on_done);
+  void wait_for_earlier_requests(const CompletionHandler& on_done);
   // The records of the orders up to `id` survive a power loss.
   void wait_until_durable(LocalOrderId id, CompletionHandler on_done);
 

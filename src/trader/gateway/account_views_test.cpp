@@ -47,6 +47,7 @@ class Scenario : private exchange::TestVenue {
  private:
   void check_account(AccountIndex account) {
     std::vector<MarketView> views;
+    views.reserve(market_count);
     for (MarketId market = 0; market < market_count; ++market)
       views.push_back({exchange.get_market_parameters(market), exchange.get_market_status(market)});
     const MarketsPtr markets = Markets::create(views, nullptr).value();
