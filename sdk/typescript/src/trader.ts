@@ -35,8 +35,8 @@ import { Order } from "./order.js";
 import type { OrderHandle } from "./order.js";
 import { RequestOffsets } from "./request-offsets.js";
 import type { Genesis } from "./schema/chain.js";
-import { AccountSnapshot, ActionBody, MarketsSnapshot, PlaceOrder } from "./schema/trading.js";
-import type { AccountOperation, AccountUpdate, TradingAction } from "./schema/trading.js";
+import { AccountSnapshot, ActionBody, MarketsSnapshot, PlaceOrder, TradingAction } from "./schema/trading.js";
+import type { AccountOperation, AccountUpdate } from "./schema/trading.js";
 import { maxSigningThreadCount, SigningPool } from "./signing-pool.js";
 import type { QueuedOrder } from "./signing-queue.js";
 import { SnapshotRead } from "./snapshot-read.js";
@@ -120,7 +120,7 @@ const orderDefaults = {
   trigger: "none",
   triggerPrice: 0n,
 } as const;
-const marketOrderDefaults = { timeInForce: "ioc", maxSlippageBps: 500 } as const;
+const marketOrderDefaults = { ...orderDefaults, timeInForce: "ioc", maxSlippageBps: 500 } as const;
 
 const checkTraderOptions = createArgumentCheck("new Trader", {
   options: objectOf<TraderOptions>({
@@ -153,6 +153,17 @@ function operationOf(kind: Operation["kind"]): Check {
     anyObject(value, path);
     checkKind((value as Partial<Operation>).kind, `${path}.kind`);
   };
+}
+
+/** Returns a copy of `order` with the default of each optional field that is absent or undefined. */
+function applyOrderDefaults(order: OrderRequest): PlaceOrder {
+  const defaults = order.type === "market" ? marketOrderDefaults : orderDefaults;
+  // A spread that overrides fields takes V8's slow path, at about 5 µs.
+  const fields: Record<string, unknown> = Object.assign({}, defaults, order);
+  for (const name in defaults) {
+    if (fields[name] === undefined) fields[name] = defaults[name as keyof typeof defaults];
+  }
+  return fields as PlaceOrder;
 }
 
 function getMaxHeight(...heights: bigint[]): bigint {
@@ -279,6 +290,11 @@ export class Trader extends EventEmitter<TraderEvents> {
   /** Returns at once. Actions execute in the order submitted or not at all, except that a `cancelOrder` never waits. */
   @checked({ operation: anyObject, options: checkSubmitOptions })
   submitOperation(operation: Operation, options: SubmitOptions | number = {}): OrderHandle {
+    if (operation.kind === "amendOrder" && operation.price === undefined && operation.totalSize === undefined) {
+      // A misspelled field is the more specific error.
+      encodeExactly(TradingAction, operation);
+      throw new TypeError("amendOrder: the amendment must have price or totalSize");
+    }
     const isTrading =
       operation.kind !== "authorizeKey" && operation.kind !== "revokeKey" && operation.kind !== "withdraw";
     const wrapped = isTrading ? ({ kind: "trading", action: operation } as const) : operation;
@@ -291,16 +307,18 @@ export class Trader extends EventEmitter<TraderEvents> {
   /** The defaults are a `gtc` limit order, or for `type: "market"` an `ioc` within 5% of the mark. */
   @checked({ order: operationOf("placeOrder"), options: checkSubmitOptions })
   placeOrder(order: OrderRequest, options?: SubmitOptions | number): OrderHandle {
-    const defaults = order.type === "market" ? { ...orderDefaults, ...marketOrderDefaults } : orderDefaults;
-    // A spread that overrides fields takes V8's slow path, at about 5 µs.
-    return this.submitOperation(Object.assign({}, defaults, order, { kind: "placeOrder" } as const), options);
+    const terms = applyOrderDefaults(order);
+    if (terms.type === "limit" && terms.maxSlippageBps !== 0) {
+      throw new TypeError(`placeOrder: order.maxSlippageBps is ${terms.maxSlippageBps}, but a limit order takes none`);
+    }
+    return this.submitOperation(Object.assign(terms, { kind: "placeOrder" } as const), options);
   }
 
   /** Takes the two fields that name an order, or a whole order as it was placed or read. */
   @checked({ order: operationOf("cancelOrder"), options: checkSubmitOptions })
   cancelOrder(order: Pick<PlaceOrder, "clientOrderId" | "market">, options?: SubmitOptions | number): OrderHandle {
     if (!("side" in order && "size" in order)) return this.submitOperation({ ...order, kind: "cancelOrder" }, options);
-    encodeExactly(PlaceOrder, Object.assign({}, orderDefaults, order as OrderRequest));
+    encodeExactly(PlaceOrder, applyOrderDefaults(order as OrderRequest));
     return this.submitOperation(
       { kind: "cancelOrder", clientOrderId: order.clientOrderId, market: order.market },
       options,

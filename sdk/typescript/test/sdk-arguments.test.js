@@ -59,6 +59,47 @@ test("C56: an unknown option, an unknown event and a value of the wrong type are
   assert.deepEqual([keys.accountId].map(sdk.formatAccountId).map(sdk.parseAccountId), [keys.accountId]);
 });
 
+test("C58: an optional field that is undefined counts as absent", (context) => {
+  const trader = createTrader(context);
+  const submitOperation = context.mock.method(trader, "submitOperation");
+  const optionalNames = ["price", "timeInForce", "reduceOnly", "type", "maxSlippageBps", "trigger", "triggerPrice"];
+  const undefinedFields = Object.fromEntries(optionalNames.map((name) => [name, undefined]));
+  for (const request of [order, { ...reference, side: "buy", size: 1n, type: "market" }]) {
+    for (const method of ["placeOrder", "cancelOrder"]) {
+      trader[method](request);
+      trader[method](Object.freeze({ ...undefinedFields, ...request }));
+      const [expected, actual] = submitOperation.mock.calls.slice(-2).map((call) => call.arguments[0]);
+      assert.deepEqual(actual, expected);
+    }
+  }
+  assert.throws(() => trader.placeOrder({ ...order, postOnly: undefined }), /unknown field "postOnly"/);
+  assert.throws(() => trader.placeOrder({ ...order, size: undefined }), /size: expected a bigint/);
+  assert.throws(() => trader.placeOrder({ ...order, reduceOnly: null }), /reduceOnly: expected one of false, true/);
+});
+
+test("C58: an amendment with neither price nor totalSize is refused", (context) => {
+  const trader = createTrader(context);
+  for (const amendment of [reference, { ...reference, price: undefined, totalSize: undefined }]) {
+    assert.throws(() => trader.amendOrder(amendment), /amendOrder: .*price or totalSize/);
+    assert.throws(() => trader.submitOperation({ ...amendment, kind: "amendOrder" }), /price or totalSize/);
+  }
+  for (const change of [{ price: 1n }, { totalSize: 1n }])
+    assert.equal(trader.amendOrder({ ...reference, ...change }).progress.state, "queued");
+});
+
+test("C58: maxSlippageBps on a limit order is refused", (context) => {
+  const trader = createTrader(context);
+  for (const fields of [{}, { type: "limit" }, { trigger: "stop", triggerPrice: 1n }])
+    assert.throws(() => trader.placeOrder({ ...order, ...fields, maxSlippageBps: 5 }), /maxSlippageBps is 5.*limit/);
+  const handles = [
+    trader.placeOrder({ ...order, maxSlippageBps: 0 }),
+    trader.placeOrder({ ...order, price: 0n, type: "market", maxSlippageBps: 5 }),
+    // A limit order that the C++ SDK placed is read with this value.
+    trader.cancelOrder({ ...order, maxSlippageBps: 500 }),
+  ];
+  for (const handle of handles) assert.equal(handle.progress.state, "queued");
+});
+
 test("every exported function checks its arguments, and quotes no secret", async () => {
   const functions = Object.entries(sdk).filter(([name, value]) => typeof value === "function" && /^[a-z]/.test(name));
   assert.ok(functions.length > 10);
