@@ -5,6 +5,7 @@ import { once } from "node:events";
 import { readFile, writeFile } from "node:fs/promises";
 import { createServer } from "node:http";
 import { join } from "node:path";
+import { json } from "node:stream/consumers";
 import { after, before, test } from "node:test";
 
 import { Devnet, runTuvaloToExit, sourceDirectory, tuvaloProgram, waitUntil } from "./harness/devnet.js";
@@ -26,9 +27,9 @@ const fetchMetrics = async (url) => (await fetch(`${url}/metrics`)).text();
 /** `getReply(path, response)` returns the JSON body. Returns the origin and each path's request count. */
 async function startVenue(context, getReply) {
   const requestCounts = {};
-  const server = createServer(({ url }, response) => {
+  const server = createServer(async ({ url }, response) => {
     requestCounts[url] = (requestCounts[url] ?? 0) + 1;
-    response.end(JSON.stringify(getReply(url, response)));
+    response.end(JSON.stringify(await getReply(url, response)));
   });
   await once(server.listen(0, "127.0.0.1"), "listening");
   context.after(() => server.close().closeAllConnections());
@@ -186,6 +187,62 @@ test("V49, V50: a restart gives no outlier its vote back, and ends no rate limit
   assert.deepEqual([outputs, requestCounts["/banned"]], [["", ""], 1]);
   prices["/frozen"] = 110;
   assert.equal(await runRound(), "BTCUSDC 110.0\n");
+});
+
+/** Passes while `checkCorrectBehavior` fails on the value `actual`. After a fix, call the check directly. */
+function assertKnownFailure(checkCorrectBehavior, actual) {
+  assert.throws(checkCorrectBehavior, { code: "ERR_ASSERTION", actual });
+}
+
+/**
+ * Runs a feeder with the default `max_unchanged_ms`, and returns its price for each element of `rounds`, or undefined.
+ * An element maps source names to prices. A number varies by less than a tick per reply, and a string is frozen.
+ */
+async function collectFedPrices(context, rounds) {
+  const posts = [];
+  let replyCount = 0;
+  const { origin } = await startVenue(context, async (path, response) => {
+    // The feeder may be killed in the middle of a request.
+    if (path === "/v1/oracle") return posts.push(await json(response.req).catch(() => undefined));
+    const price = rounds[posts.length]?.[path.slice(1)];
+    return { price: typeof price === "number" ? price + ++replyCount * 1e-6 : price };
+  });
+  const sources = formatSources(origin, Object.keys(rounds[0])).replaceAll("max_unchanged_ms = 0, ", "");
+  await startFeeder(context, sources, { ...validators[0], operator_url: origin });
+  await waitUntil(`${rounds.length} rounds have ended`, () => posts.length >= rounds.length);
+  return posts.slice(0, rounds.length).map(({ prices: [price] }) => price && price.price_ticks / 10);
+}
+
+test("known issue V52: two sources that freeze together do not outvote a live one", async (context) => {
+  const prices = await collectFedPrices(context, [
+    ...Array(2).fill({ a: 100, b: 100, live: 100 }),
+    ...[100, 104, 107, 110].map((live) => ({ a: "100", b: "100", live })),
+  ]);
+  assert.equal(prices[1], 100);
+  assertKnownFailure(() => assert.equal(prices.at(-1) ?? 110, 110), 100);
+});
+
+test("known issue V52: a source that froze during its outage forms no majority with a wrong one", async (context) => {
+  const prices = await collectFedPrices(context, [
+    ...Array(2).fill({ frozen: 100, live: 100, wrong: 100 }),
+    { frozen: null, live: 110, wrong: 110 },
+    ...Array(3).fill({ frozen: "105", live: 110, wrong: 105 }),
+  ]);
+  assert.deepEqual(prices.slice(1, 3), [100, 110]);
+  assertKnownFailure(() => assert.equal(prices.at(-1) ?? 110, 110), 105);
+});
+
+test("known issue V53: Retry-After applies to a 429 whose body is oversized or stalls", async (context) => {
+  const { origin, requestCounts } = await startVenue(context, (path, response) => {
+    if (path === "/a" || path === "/b") return { price: 100 };
+    // The body of "/stalled" is shorter than its Content-Length.
+    response.writeHead(429, { "Retry-After": "600", ...(path === "/stalled" && { "Content-Length": "1000" }) });
+    return path === "/oversized" ? "x".repeat(9 * 2 ** 20) : {};
+  });
+  const path = await writeConfig(formatSources(origin, ["a", "b", "complete", "oversized", "stalled"]));
+  for (let round = 0; round < 2; ++round) await runTuvaloToExit(["oracle-feeder", "--once", "--config", path]);
+  assert.deepEqual([requestCounts["/a"], requestCounts["/complete"]], [2, 1]);
+  for (const name of ["/oversized", "/stalled"]) assertKnownFailure(() => assert.equal(requestCounts[name], 1), 2);
 });
 
 test("the example configuration feeds 120 markets with one request per venue and round", async (context) => {
