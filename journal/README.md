@@ -111,6 +111,7 @@ at the time of writing. `make format` generates this index.
 - [Curve arithmetic on eight values at once](decisions/vector-curve-arithmetic.md)
 - [The last verdict of a block](decisions/verdict-latency.md)
 - [Did the fixes of protocol version 4 cost speed?](decisions/version-4-speed-check.md)
+- [Review of the tests that changed with protocol version 4](decisions/version-4-test-review.md)
 - [Simulate whole nodes, not only state machines](decisions/whole-node-simulation.md)
 - [Withdrawal authorizations without another round of signatures](decisions/withdrawal-authorization.md)
 - [Work and state in the exchange](decisions/work-and-collateral.md)
@@ -176,6 +177,7 @@ at the time of writing. `make format` generates this index.
 - [C55: a cancel expires after a large read on a slow link (open)](bugs/c55-order-expires-after-a-slow-read.md)
 - [C56: misspelled fields and parameters were silently ignored](bugs/c56-unknown-fields-ignored.md)
 - [C57: the example maker's dead-man switch cancelled a stop-loss after the program had exited](bugs/c57-switch-cancels-stop.md)
+- [C58: the TypeScript SDK refused `undefined` fields, and accepted two ineffective requests](bugs/c58-undefined-and-ineffective-fields.md)
 - [D1: a debited withdrawal had no proof](bugs/d1-unprovable-withdrawal.md)
 - [D2: history left with the old validator set](bugs/d2-history-lost-with-the-old-set.md)
 - [D3: the backfill gave up while the only holder was down](bugs/d3-backfill-gave-up.md)
@@ -370,6 +372,8 @@ at the time of writing. `make format` generates this index.
 - [V49: one wrong source took a price back to a frozen source's value](bugs/v49-wrong-source-joins-frozen-one.md)
 - [V50: each start of the feeder sent a request into a ban](bugs/v50-feeder-restart-ends-rate-limit.md)
 - [V51: the feeder took `kPEPE` and `1MBABYDOGEUSDT` for the price of one coin](bugs/v51-feeder-misses-unit-prefixes.md)
+- [V52: two frozen sources outvote a live one for up to 60 s](bugs/v52-frozen-sources-outvote-live-one.md)
+- [V53: the feeder ignores `Retry-After` if the body of a 429 is oversized or stalls](bugs/v53-unread-body-discards-retry-after.md)
 - [V60: `tuvalo status` counted one node for two validators](bugs/v60-status-counts-another-node.md)
 - [W1: The ticket executed a resent order twice](bugs/w1-ticket-repeats-order.md)
 - [W2: The error of a repeated request was shown as a refusal](bugs/w2-browser-repeats-request.md)
