@@ -256,6 +256,8 @@ at the time of writing. `make format` generates this index.
 - [G42: A gateway with at most a third of stake reachable did not start](bugs/g42-no-start-with-one-validator.md)
 - [G43: A new journal gave a part of the history as the whole](bugs/g43-new-journal-omits-earlier-rows.md)
 - [G44: The account's unrealized profit differed from the sum of its positions'](bugs/g44-unrealized-profit-ignores-funding.md)
+- [G45: replies lack fields that NautilusTrader requires (open)](bugs/g45-binance-fields.md)
+- [G46: python-binance and Hummingbot need more than changed URLs (open)](bugs/g46-binance-ping.md)
 - [G47: ccxt's WebSocket methods failed with their documented options](bugs/g47-ccxt-websocket-options-refused.md)
 - [K1: an order was dropped although its leader kept the promise](bugs/k1-stream-wait.md)
 - [K2: A long outage lost trades and invented prices](bugs/k2-outage-loses-trades.md)
@@ -303,6 +305,7 @@ at the time of writing. `make format` generates this index.
 - [O8: overlapping dials kept a halt going after its cause had ended](bugs/o8-redials-prolong-a-halt.md)
 - [O9: expired orders waited for a reply that was lost](bugs/o9-search-awaits-a-lost-reply.md)
 - [O10: a change of stakes stopped verification, and the chain halted](bugs/o10-new-stakes-stop-verification.md)
+- [O12: clients stay with a validator whose disk has stalled (open)](bugs/o12-stalled-disk-keeps-clients.md)
 - [S1: a client with no account locked every trader out](bugs/s1-login-pool.md)
 - [S2: a revoked key stayed logged in](bugs/s2-revoked-login.md)
 - [S3: a stolen key got its own revocation refused](bugs/s3-revocation-quota.md)
@@ -449,6 +452,7 @@ at the time of writing. `make format` generates this index.
 - [X52: a deposit to a mistyped account id was credited to nobody](bugs/x52-account-id-without-checksum.md)
 - [X53: the liquidation price ignored the next margin tier](bugs/x53-liquidation-price-ignores-tiers.md)
 - [X54: a market order needed margin for its whole slippage cap](bugs/x54-market-order-charged-slippage.md)
+- [X55: recommended client order ids stall a block (open)](bugs/x55-client-order-ids-stall-a-block.md)
 - [X56: a cascade's time grows faster than its size](bugs/x56-cascade-is-quadratic.md)
 - [X57: one trader could freeze every mark and all liquidations](bugs/x57-trader-freezes-marks.md)
 - [X58: failing fill-or-kill trigger orders delayed other accounts' stops](bugs/x58-failed-checks-delay-stops.md)
