@@ -17,7 +17,7 @@ after(() => devnet.stop());
 
 /** Resolves to the first reply of the validator's operator listener to /v1/deposits. */
 function callDeposits(validator, body) {
-  return waitUntil("it answers", () => callOperator(devnet, validator, "/v1/deposits", body).catch(() => undefined));
+  return waitUntil("it answers", () => callOperator(devnet, validator, "/v1/deposits", body));
 }
 
 function waitUntilHealthy(validator) {

@@ -92,7 +92,7 @@ test("a wrong deposit is corrected, a reused id is refused, and the insurance fu
 
 test("a deposit that a validator accepted is credited after its restart", async () => {
   const readFund = async () =>
-    (await callOperator(devnet, validators[0], "/v1/solvency").catch(() => undefined))?.body.insurance_fund_micro_usd;
+    (await callOperator(devnet, validators[0], "/v1/solvency")).body.insurance_fund_micro_usd;
   const oldFund = await readFund();
   await devnet.runCommand("down");
   // One validator runs at a time, so no attestation reaches a block.
@@ -100,8 +100,8 @@ test("a deposit that a validator accepted is credited after its restart", async 
     await devnet.runCommand("start", "--validator", validator.index);
     const deposits = [{ id: 5_001, target: "insurance_fund", amount: 7 }];
     await waitUntil("the deposit is accepted", async () => {
-      const reply = await callOperator(devnet, validator, "/v1/deposits", { deposits }).catch(() => undefined);
-      return reply?.status === 200;
+      const reply = await callOperator(devnet, validator, "/v1/deposits", { deposits });
+      return reply.status === 200;
     });
     await devnet.runCommand("down");
   }

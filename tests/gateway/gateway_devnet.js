@@ -6,6 +6,7 @@ import { join } from "node:path";
 
 import { Devnet, runTuvalo, waitUntil } from "../harness/devnet.js";
 import { Gateway } from "../harness/gateway.js";
+import { fetchJson } from "../harness/observations.js";
 
 // Every TCP and TLS client in Node ends up here, before any name is resolved.
 const refusedHosts = [];
@@ -82,8 +83,8 @@ export class GatewayDevnet {
   }
 
   async getHeight() {
-    const response = await fetch(`${this.validators[0].http_url}/v1/status`).catch(() => undefined);
-    return (await response?.json())?.finalized_height ?? 0;
+    const url = `${this.validators[0].http_url}/v1/status`;
+    return (await waitUntil("validator 0 answers", () => fetchJson(url))).finalized_height;
   }
 
   waitForHeight(height) {

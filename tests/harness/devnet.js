@@ -32,13 +32,29 @@ export function runTuvaloToExit(commandArguments, environment = {}) {
   });
 }
 
-/** Polls `getValue` until it returns a truthy value, and returns that value. */
+const connectionErrorCodes = ["ECONNREFUSED", "ECONNRESET", "EPIPE", "UND_ERR_SOCKET"];
+
+/** `fetch` reports the socket's error as its `cause`. */
+const isConnectionError = (error) => connectionErrorCodes.includes(error.cause?.code ?? error.code);
+
+/**
+ * Polls `getValue` until it returns a truthy value, and returns that value. A refused or reset connection is retried,
+ * because `devnet start` returns before its nodes listen. Any other exception of `getValue` ends the wait.
+ */
 export async function waitUntil(description, getValue, timeoutMs = 120_000) {
   const deadline = Date.now() + timeoutMs;
   for (;;) {
-    const value = await getValue();
-    if (value) return value;
-    if (Date.now() > deadline) throw new Error(`timed out after ${timeoutMs} ms waiting until ${description}`);
+    let cause;
+    try {
+      const value = await getValue();
+      if (value) return value;
+    } catch (error) {
+      if (!isConnectionError(error)) throw error;
+      cause = error;
+    }
+    if (Date.now() > deadline) {
+      throw new Error(`timed out after ${timeoutMs} ms waiting until ${description}`, { cause });
+    }
     await sleep(20);
   }
 }

@@ -15,8 +15,8 @@ export const devnet = new Devnet();
 export let expected, validators, observer;
 
 async function readMetric(validator, name) {
-  const response = await fetch(`${validator.http_url}/metrics`).catch(() => undefined);
-  return Number((await response?.text())?.match(new RegExp(`^tuvalo_${name} (.*)`, "m"))?.[1]);
+  const response = await fetch(`${validator.http_url}/metrics`);
+  return Number((await response.text()).match(new RegExp(`^tuvalo_${name} (.*)`, "m"))?.[1]);
 }
 
 /** A later release may add fields, so `actual` is compared only in those that `reference` has. */

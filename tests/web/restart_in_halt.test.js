@@ -15,8 +15,7 @@ test("W6: the page shows the last height and its age, and logs in once blocks re
   await cluster.devnet.runCommand("down");
   for (const index of [0, 1]) await cluster.devnet.runCommand("start", "--validator", index);
   await runWithNode("gateway", gateway.config_file, async () => {
-    const hasHeight = async () =>
-      /height is/.test((await gateway.send("GET", "/tuvalo/v1/status").catch(() => undefined))?.body.msg);
+    const hasHeight = async () => /height is/.test((await gateway.send("GET", "/tuvalo/v1/status")).body.msg);
     await waitUntil("the gateway reports a height", hasHeight);
     for (let sampleCount = 0; sampleCount < 40; ++sampleCount) {
       assert.ok(await sleep(100).then(hasHeight), "the error of a dead validator hides the height");

@@ -63,7 +63,7 @@ export async function runWithSignal(devnet, index, signal, run) {
     await (signal === "SIGSTOP" ? signalValidator(devnet, index, "SIGCONT") : devnet.runCommand("start"));
   }
   for (const { http_url: url } of (await devnet.readNodes()).validators) {
-    await waitUntil(`${url} is healthy`, async () => (await fetch(`${url}/v1/health`).catch(() => undefined))?.ok);
+    await waitUntil(`${url} is healthy`, async () => (await fetch(`${url}/v1/health`)).ok);
   }
 }
 
