@@ -1,5 +1,7 @@
-// Follows each block through a validator, for the stage metrics.
+// Follows each block through a validator, for the stage metrics and the debug log.
 #pragma once
+
+#include <spdlog/spdlog.h>
 
 #include <map>
 
@@ -8,11 +10,17 @@
 
 namespace tuvalo::node {
 
+// scripts/measure-hosts joins these lines across hosts.
+inline void log_block_event(protocol::Height height, std::string_view event_name, Instant time) {
+  spdlog::debug("block {} {} at {} us", height, event_name, time.time_since_epoch() / 1us);
+}
+
 class BlockTimeline {
  public:
   BlockTimeline(const Clock& clock, Metrics& metrics) : clock_(clock), metrics_(metrics) {}
 
   void on_proposal(protocol::Height height) {
+    log_block_event(height, "proposal", clock_.get_now());
     entries_[height] = {clock_.get_now(), Stage::consensus};
     if (entries_.size() > max_entry_count) entries_.erase(entries_.begin());
   }
@@ -23,6 +31,7 @@ class BlockTimeline {
     if (found == entries_.end() || found->second.stage > stage) return;
     Entry& entry = found->second;
     const Instant now = clock_.get_now();
+    log_block_event(height, get_name(stage), now);
     if (entry.stage == stage) metrics_.observe(stage, now - entry.stage_start_time);
     entry.stage_start_time = now;
     entry.stage = static_cast<Stage>(static_cast<uint8_t>(stage) + 1);

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "flow/credit_ledger.hpp"
+#include "node/block_timeline.hpp"
 #include "promises/carry_wait.hpp"
 #include "promises/reply_queue.hpp"
 
@@ -175,6 +176,7 @@ void LeaderService::update_schedule(const protocol::CommitteePtr& committee,
 }
 
 void LeaderService::request_payload(const protocol::CommitteePtr& committee, const consensus::BuildPayload& request) {
+  log_block_event(request.parent->height + 1, "payload_requested", context_.clock.get_now());
   current_slot_ = {committee->get_epoch(), request.round};
   pending_ = {current_slot_, request, committee->get_version()};
   start_cutoff(current_slot_);
@@ -279,7 +281,11 @@ void LeaderService::try_build_payload() {
     if (uncarried_orders.empty()) {
       if (pending.version > protocol::first_protocol_version)
         payload.arrival_ranks = rank_orders(pending, payload.lane_tips);
-      context_.metrics.observe(Stage::cutoff, context_.clock.get_now() - *cutoff_->time);
+      const Instant built_time = context_.clock.get_now();
+      log_block_event(pending.request.parent->height + 1, "last_promise", *cutoff_->time);
+      log_block_event(pending.request.parent->height + 1, "lanes_awaited", now);
+      log_block_event(pending.request.parent->height + 1, get_name(Stage::cutoff), built_time);
+      context_.metrics.observe(Stage::cutoff, built_time - *cutoff_->time);
       return on_payload_(pending.request, std::move(payload));
     }
     // Their batches are here, and wait only for a predecessor, witnesses or a verdict.

@@ -24,6 +24,8 @@ static_assert(stage_names.size() == static_cast<size_t>(Stage::core_delay) + 1);
 
 }  // namespace
 
+const char* get_name(Stage stage) { return stage_names.at(static_cast<size_t>(stage)); }
+
 struct Metrics::State {
   prometheus::Registry registry;
   std::array<prometheus::Histogram*, stage_names.size()> stages{};

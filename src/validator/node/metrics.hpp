@@ -22,6 +22,8 @@ enum class Stage : uint8_t {
   core_delay,   // how late the core loop's timer fires
 };
 
+const char* get_name(Stage stage);
+
 // What traders send and are refused follows from their collateral and their orders' contents, so only the operator sees
 // it.
 enum class Audience : uint8_t { everyone, operator_only };

@@ -1,5 +1,7 @@
 #include "node/payload_service.hpp"
 
+#include "node/block_timeline.hpp"
+
 namespace tuvalo::node {
 
 void PayloadService::require_payload(const protocol::BlockPtr& block, const protocol::BlockPtr& parent) {
@@ -19,6 +21,7 @@ void PayloadService::sync_block(const protocol::BlockPtr& block, std::span<const
   context_.ledger.append_block(block);
   if (!is_required(block)) return;
   const Instant now = context_.clock.get_now();
+  log_block_event(block->height, get_name(Stage::payload), now);
   context_.metrics.observe(Stage::payload, now - std::exchange(requirement_->stage_start_time, now));
   verification_.edit_witnesses().require_block(now, block, batches);
   verification_.sync_log([this, block] { finish_stage(block, Stage::log_sync); });
@@ -26,7 +29,9 @@ void PayloadService::sync_block(const protocol::BlockPtr& block, std::span<const
 
 void PayloadService::finish_stage(const protocol::BlockPtr& block, Stage stage) {
   if (!is_required(block)) return;
-  context_.metrics.observe(stage, context_.clock.get_now() - requirement_->stage_start_time);
+  const Instant now = context_.clock.get_now();
+  log_block_event(block->height, get_name(stage), now);
+  context_.metrics.observe(stage, now - requirement_->stage_start_time);
   (stage == Stage::log_sync ? requirement_->is_log_synced : requirement_->are_witnesses_durable) = true;
   if (!requirement_->is_log_synced || !requirement_->are_witnesses_durable) return;
   requirement_.reset();
