@@ -197,13 +197,9 @@ export class AccountClient implements SessionHandler {
 
   private handlePreconfirmation(evidence: Preconfirmation, sender: number): void {
     const awaited = evidence.orders.filter((order) => this.tracker.awaitsPromise(order));
-    // The second leader's promise adds nothing, and is not worth a signature check.
+    // Another promise of a sequenced order adds nothing, and is not worth a signature check.
     if (awaited[0] === undefined) return;
-    const answer = {
-      state: "preconfirmed",
-      leader: this.context.verifier.verifyPreconfirmation(evidence),
-      evidence,
-    } as const;
+    const answer = { leader: this.context.verifier.verifyPreconfirmation(evidence), evidence };
     const sendTimeMs = this.tracker.getSendTimeMs(awaited[0].orderId);
     if (this.sender.isDirect && sendTimeMs !== undefined)
       this.session.answers.addLatencySample(sendTimeMs, this.session.activeTimeMs);

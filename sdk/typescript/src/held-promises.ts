@@ -1,35 +1,29 @@
-// Verified promises that are not reported yet, because an earlier leader still takes orders, which would execute first.
-import type { AnsweredProgress } from "./order.js";
+// Verified promises that fix no priority yet, because an earlier leader still takes orders, which would execute first.
+import type { LeaderAnswer } from "./order.js";
 import type { OpenRound } from "./schema/messages.js";
-
-export type PreconfirmedProgress = Extract<AnsweredProgress, { state: "preconfirmed" }>;
 
 export class HeldPromises {
   private readonly openRounds = new Map<number, OpenRound>();
   // By order id, then by the validator that sent the promise.
-  private readonly answers = new Map<string, Map<number, PreconfirmedProgress>>();
+  private readonly answers = new Map<string, Map<number, LeaderAnswer>>();
 
   /** A validator's word counts only for the promises that it has sent, so a faulty one releases no other. */
-  mustHold(sender: number, { evidence }: PreconfirmedProgress): boolean {
+  mustHold(sender: number, { evidence }: LeaderAnswer): boolean {
     const { epoch, round } = evidence.promise;
     const open = this.openRounds.get(sender);
     return open === undefined || (epoch === open.epoch ? round > open.round : epoch > open.epoch);
   }
 
-  hasPromise(id: string): boolean {
-    return this.answers.has(id);
-  }
-
   /** Keeps the first promise of each sender for an order. */
-  addPromise(id: string, sender: number, answer: PreconfirmedProgress): void {
-    const answers = this.answers.get(id) ?? new Map<number, PreconfirmedProgress>();
+  addPromise(id: string, sender: number, answer: LeaderAnswer): void {
+    const answers = this.answers.get(id) ?? new Map<number, LeaderAnswer>();
     if (!answers.has(sender)) this.answers.set(id, answers.set(sender, answer));
   }
 
   /** Returns one promise for each order id that it releases, and forgets those orders. */
-  releasePromises(sender: number, round: OpenRound): Map<string, PreconfirmedProgress> {
+  releasePromises(sender: number, round: OpenRound): Map<string, LeaderAnswer> {
     this.openRounds.set(sender, round);
-    const released = new Map<string, PreconfirmedProgress>();
+    const released = new Map<string, LeaderAnswer>();
     for (const [id, answers] of this.answers) {
       const answer = [...answers].find((entry) => !this.mustHold(...entry))?.[1];
       if (answer === undefined) continue;
@@ -40,7 +34,7 @@ export class HeldPromises {
   }
 
   /** Forgets the order, and returns the first of its promises. */
-  takePromise(id: string): PreconfirmedProgress | undefined {
+  takePromise(id: string): LeaderAnswer | undefined {
     const answer = this.answers.get(id)?.values().next().value;
     this.answers.delete(id);
     return answer;

@@ -6,7 +6,14 @@ export { signatureBackend, SigningKey } from "./crypto/schnorr.js";
 export { microUsd } from "./decimal.js";
 export { TimeoutError, UnknownEpochError, UnsupportedVersionError, VerificationError } from "./errors.js";
 export type { PromisePath } from "./order-sender.js";
-export type { AnsweredProgress, FinalProgress, OrderHandle, OrderProgress, Outcome } from "./order.js";
+export type {
+  AnsweredProgress,
+  FinalProgress,
+  OrderHandle,
+  OrderProgress,
+  Outcome,
+  SequencedProgress,
+} from "./order.js";
 export * from "./public-functions.js";
 export type { Genesis } from "./schema/chain.js";
 export { Preconfirmation } from "./schema/messages.js";

@@ -8,8 +8,7 @@ import { formatHex } from "./bytes.js";
 import { maxExpiryBlocks } from "./chain-head.js";
 import type { SignedAction } from "./crypto/envelope.js";
 import { HeldPromises } from "./held-promises.js";
-import type { PreconfirmedProgress } from "./held-promises.js";
-import type { Order } from "./order.js";
+import type { LeaderAnswer, Order } from "./order.js";
 import type { AdmissionRefusal, OpenRound, OrderFingerprint } from "./schema/messages.js";
 import type { AccountUpdate } from "./schema/trading.js";
 
@@ -101,38 +100,39 @@ export class OrderTracker {
   }
 
   isUnanswered(signed: SignedOrder): boolean {
-    return signed.order.progress.state === "sent" && !this.isPromised(signed);
+    return signed.order.progress.state === "sent";
   }
 
-  /** Also true while the promise is held. */
   isPromised({ order }: SignedOrder): boolean {
-    return order.progress.state === "preconfirmed" || this.heldPromises.hasPromise(order.id ?? "");
+    return order.progress.state === "preconfirmed";
   }
 
   /** A promise of another witness does not count, because that copy may be invalid. */
   awaitsPromise({ orderId, witnessDigest }: OrderFingerprint): boolean {
     const signed = this.unresolved.get(formatHex(orderId));
     if (signed?.witnessDigest === undefined) return false;
-    return signed.order.progress.state === "sent" && equalBytes(signed.witnessDigest, witnessDigest);
+    const { progress, sequenced } = signed.order;
+    return progress.state !== "refused" && sequenced === undefined && equalBytes(signed.witnessDigest, witnessDigest);
   }
 
   /** Call it only for an order that awaits a promise. */
-  addPromise(orderId: Uint8Array, answer: PreconfirmedProgress, sender: number): void {
+  addPromise(orderId: Uint8Array, answer: LeaderAnswer, sender: number): void {
     const id = formatHex(orderId);
     const signed = this.unresolved.get(id);
     if (signed === undefined) return;
     this.unconfirmedSendTimesMs.delete(id);
+    if (this.isUnanswered(signed)) signed.order.setAnswer({ state: "preconfirmed", ...answer });
     if (this.heldPromises.mustHold(sender, answer)) {
       this.heldPromises.addPromise(id, sender, answer);
     } else {
       this.heldPromises.takePromise(id);
-      signed.order.setAnswer(answer);
+      signed.order.setSequenced({ state: "sequenced", ...answer });
     }
   }
 
   addOpenRound(sender: number, round: OpenRound): void {
     for (const [id, answer] of this.heldPromises.releasePromises(sender, round))
-      this.unresolved.get(id)?.order.setAnswer(answer);
+      this.unresolved.get(id)?.order.setSequenced({ state: "sequenced", ...answer });
   }
 
   /** Returns false if the order is unknown or already has an answer. */
@@ -175,6 +175,8 @@ export class OrderTracker {
       if (signed === undefined) continue;
       this.stream.recordOutcome(signed, refusal?.reason);
       this.onEnd("saved");
+      const answer = this.heldPromises.takePromise(id);
+      if (answer !== undefined) signed.order.setSequenced({ state: "sequenced", ...answer });
       this.removeOrder(id)?.setFinal({
         state: "saved",
         height: update.height,
@@ -205,8 +207,6 @@ export class OrderTracker {
 
   abandonOrders(reason: string): void {
     for (const id of this.unresolved.keys()) {
-      // A later order may still pass it.
-      this.heldPromises.takePromise(id);
       this.removeOrder(id)?.setFinal({ state: "unknown", reason });
     }
   }
@@ -236,9 +236,7 @@ export class OrderTracker {
 
   private removeOrder(id: string): Order | undefined {
     const order = this.unresolved.get(id)?.order;
-    // No later order can pass it any more, and the promise is evidence.
-    const answer = this.heldPromises.takePromise(id);
-    if (answer !== undefined) order?.setAnswer(answer);
+    this.heldPromises.takePromise(id);
     this.unresolved.delete(id);
     this.unconfirmedSendTimesMs.delete(id);
     return order;

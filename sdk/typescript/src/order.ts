@@ -24,11 +24,18 @@ export type FinalProgress =
   /** The client stopped before it learned the outcome. The order may have executed. */
   | { readonly state: "unknown"; readonly reason: string };
 
-export type AnsweredProgress =
-  /** `evidence` is the leader's signed promise to include the order. */
-  | { readonly state: "preconfirmed"; readonly leader: number; readonly evidence: Preconfirmation }
-  /** One validator's word. The order may still execute, and ends as saved or dropped. */
-  | { readonly state: "refused"; readonly reason: AdmissionRefusal };
+/** `evidence` is the signed promise of `leader` to include the order. */
+export interface LeaderAnswer {
+  readonly leader: number;
+  readonly evidence: Preconfirmation;
+}
+
+export type PreconfirmedProgress = { readonly state: "preconfirmed" } & LeaderAnswer;
+/** No earlier leader takes orders any more, so an action that is sent from now on cannot pass this one. */
+export type SequencedProgress = { readonly state: "sequenced" } & LeaderAnswer;
+/** One validator's word. The order may still execute, and ends as saved or dropped. */
+export type RefusedProgress = { readonly state: "refused"; readonly reason: AdmissionRefusal };
+export type AnsweredProgress = PreconfirmedProgress | RefusedProgress;
 
 export type OrderProgress = { readonly state: "queued" | "sent" } | AnsweredProgress | FinalProgress;
 
@@ -36,9 +43,13 @@ export interface OrderHandle {
   /** The commitment in hexadecimal, once the action is signed. */
   readonly id: string | undefined;
   readonly progress: OrderProgress;
+  /** Set once the priority of a pre-confirmed order is fixed. `progress` stays `preconfirmed`. */
+  readonly sequenced: SequencedProgress | undefined;
   /** Resolves with the first state after `sent`. */
   waitForPreconfirmation(timeoutMs?: number): Promise<AnsweredProgress | FinalProgress>;
-  /** Both waits reject with a TimeoutError that names the chain's state. The order may still execute after that. */
+  /** Resolves with `sequenced`, or with the refusal or final state of an order that never gets there. */
+  waitForSequencing(timeoutMs?: number): Promise<SequencedProgress | RefusedProgress | FinalProgress>;
+  /** All waits reject with a TimeoutError that names the chain's state. The order may still execute after that. */
   waitUntilFinal(timeoutMs?: number): Promise<FinalProgress>;
 }
 
@@ -48,6 +59,7 @@ const defaultTimeoutMs = 30_000;
 
 export class Order implements OrderHandle {
   id: string | undefined;
+  sequenced: SequencedProgress | undefined;
   private answer: AnsweredProgress | undefined;
   private final: FinalProgress | undefined;
   private listeners: (() => void)[] = [];
@@ -68,12 +80,25 @@ export class Order implements OrderHandle {
   }
 
   @checked({ timeoutMs: optional(milliseconds) })
+  waitForSequencing(timeoutMs = defaultTimeoutMs): Promise<SequencedProgress | RefusedProgress | FinalProgress> {
+    return this.waitForValue(
+      () => this.sequenced ?? (this.answer?.state === "refused" ? this.answer : this.final),
+      timeoutMs,
+    );
+  }
+
+  @checked({ timeoutMs: optional(milliseconds) })
   waitUntilFinal(timeoutMs = defaultTimeoutMs): Promise<FinalProgress> {
     return this.waitForValue(() => this.final, timeoutMs);
   }
 
   setAnswer(answer: AnsweredProgress): void {
     this.answer = answer;
+    this.notifyListeners();
+  }
+
+  setSequenced(sequenced: SequencedProgress): void {
+    this.sequenced = sequenced;
     this.notifyListeners();
   }
 

@@ -1,4 +1,4 @@
-// A promise is reported only once no earlier leader takes orders.
+// An order is pre-confirmed by its first promise, and sequenced only once no earlier leader takes orders.
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
@@ -8,7 +8,8 @@ import { Order } from "../dist/order.js";
 import { allocateClientOrderId, connectTrader, interceptMessages, readKeys, timeoutMs } from "./support.js";
 
 const orderId = Uint8Array.of(1);
-const makeAnswer = (round) => ({ state: "preconfirmed", evidence: { promise: { epoch: 1, round } } });
+const makeAnswer = (round) => ({ evidence: { promise: { epoch: 1, round } } });
+const makeProgress = (state, round) => ({ state, ...makeAnswer(round) });
 
 /** Validator 2 has promised an order for round 11 while round 10 is open. */
 function holdPromise() {
@@ -18,7 +19,8 @@ function holdPromise() {
   tracker.addOrder(signed, 0);
   tracker.addOpenRound(2, { epoch: 1, round: 10n });
   tracker.addPromise(orderId, makeAnswer(11n), 2);
-  assert.equal(order.progress.state, "sent");
+  assert.deepEqual(order.progress, makeProgress("preconfirmed", 11n));
+  assert.equal(order.sequenced, undefined);
   assert.ok(!tracker.isUnanswered(signed));
   return { tracker, order };
 }
@@ -26,9 +28,9 @@ function holdPromise() {
 test("only the sender of a held promise releases it", () => {
   const { tracker, order } = holdPromise();
   tracker.addOpenRound(3, { epoch: 1, round: 11n });
-  assert.equal(order.progress.state, "sent");
+  assert.equal(order.sequenced, undefined);
   tracker.addOpenRound(2, { epoch: 1, round: 11n });
-  assert.deepEqual(order.progress, makeAnswer(11n));
+  assert.deepEqual(order.sequenced, makeProgress("sequenced", 11n));
 });
 
 test("the promise of the open round replaces a held one", () => {
@@ -36,40 +38,59 @@ test("the promise of the open round replaces a held one", () => {
   tracker.addOpenRound(1, { epoch: 1, round: 10n });
   tracker.addPromise(orderId, makeAnswer(10n), 1);
   tracker.addOpenRound(2, { epoch: 1, round: 11n });
-  assert.deepEqual(order.progress, makeAnswer(10n));
+  assert.deepEqual(order.sequenced, makeProgress("sequenced", 10n));
 });
 
 test("O1: the promise of a sender that names no round is held until that sender opens it", () => {
   const { tracker, order } = holdPromise();
   tracker.addPromise(orderId, makeAnswer(12n), 3);
   tracker.addOpenRound(0, { epoch: 1, round: 12n });
-  assert.equal(order.progress.state, "sent");
+  assert.equal(order.sequenced, undefined);
   tracker.addOpenRound(3, { epoch: 1, round: 12n });
-  assert.deepEqual(order.progress, makeAnswer(12n));
+  assert.deepEqual(order.sequenced, makeProgress("sequenced", 12n));
 });
 
-test("a dropped order keeps its held promise as evidence", async () => {
+test("a dropped order keeps its promise as evidence, and is not sequenced", async () => {
   const { tracker, order } = holdPromise();
   tracker.addDropProof(8n, 0n);
   assert.equal(order.progress.state, "dropped");
-  assert.deepEqual(await order.waitForPreconfirmation(), makeAnswer(11n));
+  assert.deepEqual(await order.waitForPreconfirmation(), makeProgress("preconfirmed", 11n));
+  assert.deepEqual(await order.waitForSequencing(), { state: "dropped" });
+});
+
+test("a refusal ends the wait for sequencing", async () => {
+  const order = new Order(() => "");
+  const wait = order.waitForSequencing();
+  order.setAnswer({ state: "refused", reason: "overloaded" });
+  assert.equal((await wait).state, "refused");
 });
 
 for (const promisePath of ["light", "direct"]) {
-  test(`a ${promisePath} trader reports no promise before its round is open`, async (context) => {
+  test(`a ${promisePath} trader's order is sequenced by its open round, or else by its outcome`, async (context) => {
     const devnet = await Devnet.start("--traders", 1, "--markets", 1, "--observers", 0, "--proof-profile", "none");
     context.after(() => devnet.stop());
+    let isRoundHidden = true;
     const openTransport = interceptMessages((message) =>
-      message.kind === "openRound" ? { ...message, epoch: 0 } : message,
+      message.kind === "openRound" && isRoundHidden ? { ...message, epoch: 0 } : message,
     );
     const trader = await connectTrader(context, devnet, await readKeys(devnet, 0), { promisePath, openTransport });
     await waitUntil(`the path is ${promisePath}`, () => trader.getStatus().promisePath === promisePath);
-    let promisedCount = 0;
-    await waitUntil("10 cancels are promised", async () => {
-      const handle = trader.cancelOrder({ clientOrderId: allocateClientOrderId(), market: 0 });
-      if ((await handle.waitForPreconfirmation(timeoutMs)).state === "preconfirmed") ++promisedCount;
+    const cancelUnusedId = () => trader.cancelOrder({ clientOrderId: allocateClientOrderId(), market: 0 });
+    let sequencedCount = 0;
+    await waitUntil("10 cancels are pre-confirmed before their outcome, and sequenced with it", async () => {
+      const handle = cancelUnusedId();
+      await handle.waitForPreconfirmation(timeoutMs);
+      const wasPreconfirmed = handle.progress.state === "preconfirmed";
+      const { state } = await handle.waitForSequencing(timeoutMs);
       assert.notEqual(handle.progress.state, "preconfirmed");
-      return promisedCount === 10;
+      if (wasPreconfirmed && state === "sequenced") ++sequencedCount;
+      return sequencedCount === 10;
+    });
+    isRoundHidden = false;
+    await waitUntil("a cancel is sequenced before its outcome", async () => {
+      const handle = cancelUnusedId();
+      const { state } = await handle.waitForSequencing(timeoutMs);
+      return state === "sequenced" && handle.progress.state === "preconfirmed";
     });
   });
 }

@@ -87,8 +87,7 @@ test("a promise is reported also after its successor's, and after a move", () =>
   assert.equal(tracker.restartOrders(5n, 1000).length, 2);
   const promise = { epoch: 1, round: 1n };
   tracker.addOpenRound(0, promise);
-  for (const sequence of [2, 1])
-    tracker.addPromise(Uint8Array.of(sequence), { state: "preconfirmed", evidence: { promise } }, 0);
+  for (const sequence of [2, 1]) tracker.addPromise(Uint8Array.of(sequence), { evidence: { promise } }, 0);
   assert.deepEqual(tracker.restartOrders(5n, 1000), []);
   assert.equal(orders.map(({ progress }) => progress.state).join(), "preconfirmed,preconfirmed");
 });

@@ -112,10 +112,11 @@ test("the session verifies, and proves three outcomes and a drop", () => {
   for (const { validator, message } of session) {
     if (message.kind === "openRound") tracker.addOpenRound(validator, message);
     if (message.kind !== "preconfirmation") continue;
-    const answer = { state: "preconfirmed", leader: verifier.verifyPreconfirmation(message), evidence: message };
+    const answer = { leader: verifier.verifyPreconfirmation(message), evidence: message };
     for (const { orderId } of message.orders) tracker.addPromise(orderId, answer, validator);
   }
   assert.deepEqual(getStates(), Array(4).fill("preconfirmed"));
+  assert.ok(orders.every((order) => order.sequenced !== undefined));
   for (const { message } of findMessages("provenUpdates")) {
     verifier.verifyUpdates(message);
     assert.ok(tracker.addUpdate(message.updates[0], 0n));
