@@ -22,7 +22,7 @@ TEST_F(DeadLeadersTest, TheNextLiveLeaderPromisesBeforeTheirRoundsAreSkipped) {
   ASSERT_TRUE(wait_until([&] { return generator.get_unresolved_count() == 0; }));
   Duration max_delay{};
   for (const LoadRecord& record : generator.get_records()) {
-    if (record.send_time >= start_time) max_delay = std::max(max_delay, record.preconfirmation_delay);
+    if (record.send_time >= start_time) max_delay = std::max(max_delay, record.sequencing_delay);
   }
   // In virtual time. Skipping one round takes as long as the client's round trip.
   EXPECT_GE(max_delay / link_delay, 2);

@@ -43,10 +43,14 @@ void LoadGenerator::submit_order() {
   TUVALO_ASSERT(client_->submit(keys_.get_account_id(), action, {.tag = tag}));
 }
 
-void LoadGenerator::on_preconfirmed(const client::OrderRef& order, const client::PreconfirmedPtr& preconfirmed) {
+void LoadGenerator::on_preconfirmed(const client::OrderRef& order, const client::PreconfirmedPtr& /*preconfirmed*/) {
+  if (is_registered_) records_[order.tag].preconfirmation_delay = scheduler_.get_now() - records_[order.tag].send_time;
+}
+
+void LoadGenerator::on_sequenced(const client::OrderRef& order, const client::PreconfirmedPtr& promise) {
   if (!is_registered_) return;
-  records_[order.tag].promised_round = preconfirmed->message.promise.promise.round;
-  records_[order.tag].preconfirmation_delay = scheduler_.get_now() - records_[order.tag].send_time;
+  records_[order.tag].sequenced_round = promise->message.promise.promise.round;
+  records_[order.tag].sequencing_delay = scheduler_.get_now() - records_[order.tag].send_time;
 }
 
 void LoadGenerator::on_refused(const client::OrderRef& order, protocol::AdmissionRefusal /*reason*/) {

@@ -12,7 +12,8 @@ struct LoadRecord {
   bool is_refused = false;
   std::optional<Duration> finality_delay;
   Duration preconfirmation_delay = Duration::max();
-  protocol::Round promised_round{};
+  Duration sequencing_delay = Duration::max();
+  protocol::Round sequenced_round{};
   protocol::Height saved_height{};
 };
 
@@ -38,6 +39,7 @@ class LoadGenerator final : client::Listener {
   void submit_order();
 
   void on_preconfirmed(const client::OrderRef& order, const client::PreconfirmedPtr& preconfirmed) override;
+  void on_sequenced(const client::OrderRef& order, const client::PreconfirmedPtr& promise) override;
   void on_update(const protocol::ResultHeader& /*header*/, const protocol::AccountUpdate& update) override {
     is_funded_ |= update.balance.value > 0;
   }

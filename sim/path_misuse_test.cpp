@@ -25,9 +25,9 @@ class PathMisuseTest : public testing::Test {
 };
 
 // An order without a pre-confirmation counts as infinite.
-Duration get_p99_preconfirmation_delay(const LoadGenerator& generator) {
+Duration get_p99_sequencing_delay(const LoadGenerator& generator) {
   std::vector<Duration> delays;
-  for (const LoadRecord& record : generator.get_records()) delays.push_back(record.preconfirmation_delay);
+  for (const LoadRecord& record : generator.get_records()) delays.push_back(record.sequencing_delay);
   std::ranges::sort(delays);
   return delays.at(delays.size() * 99 / 100);
 }
@@ -45,11 +45,11 @@ TEST_F(PathMisuseTest, ATraderWhoMisusesTheDirectPathSlowsOnlyItself) {
   for (LoadGenerator& generator : generators) generator.set_rate(0);
   ASSERT_TRUE(wait_until([&] { return generators[0].get_unresolved_count() == 0; }));
 
-  fmt::print("honest p99: {} us\n", get_p99_preconfirmation_delay(generators[0]) / 1us);
-  EXPECT_LT(get_p99_preconfirmation_delay(generators[0]) / 1ms, 10);
+  fmt::print("honest p99: {} us\n", get_p99_sequencing_delay(generators[0]) / 1us);
+  EXPECT_LT(get_p99_sequencing_delay(generators[0]) / 1ms, 10);
   EXPECT_EQ(std::ranges::count_if(generators[0].get_records(), &LoadRecord::is_refused), 0);
   for (const LoadRecord& record : generators[0].get_records()) ASSERT_LT(record.finality_delay.value_or(1h) / 1ms, 200);
-  EXPECT_GT(get_p99_preconfirmation_delay(generators[1]) / 1ms, 100);
+  EXPECT_GT(get_p99_sequencing_delay(generators[1]) / 1ms, 100);
 }
 
 net::SharedFrame drop_votes(HostId /*receiver*/, uint16_t server_port, net::SharedFrame frame) {

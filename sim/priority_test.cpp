@@ -1,4 +1,4 @@
-// A pre-confirmed order executes in no later block than an order that is sent after the pre-confirmation.
+// A sequenced order executes in no later block than an order that is sent after it was reported as sequenced.
 #include "sim/cluster_testing.hpp"
 #include "sim/load_generator.hpp"
 
@@ -27,10 +27,10 @@ TEST_F(PriorityTest, HoldsUnderLoadWhileOneLeaderLacksTheOrders) {
     size_t promised_count = 0;
     size_t overtaken_count = 0;
     for (const LoadRecord& promised : maker->get_records()) {
-      if (!cluster->checker.find_block(protocol::Epoch(1), promised.promised_round)) continue;
+      if (!cluster->checker.find_block(protocol::Epoch(1), promised.sequenced_round)) continue;
       ++promised_count;
       overtaken_count += std::ranges::any_of(taker.get_records(), [&](const LoadRecord& later) {
-        return later.send_time - promised.send_time > promised.preconfirmation_delay && later.finality_delay &&
+        return later.send_time - promised.send_time > promised.sequencing_delay && later.finality_delay &&
                later.saved_height < promised.saved_height;
       });
     }

@@ -5,9 +5,6 @@
 namespace tuvalo::audit {
 namespace {
 
-// Version 1 is version 2 without PromiseRecord.
-constexpr std::string_view first_history_magic = "tuvalo-history-1";
-
 using RecordsByHeight = std::map<Height, HeightRecords>;
 
 void add_record(RecordsByHeight& records, const OrderRecord& order) {
@@ -28,12 +25,18 @@ void add_record(RecordsByHeight& records, const PromiseRecord& promise) {
   records[promise.height].promises.push_back(promise);
 }
 
-OrderRecord read_version_2_order(std::string_view& input) {
+// Before version 3 an order has a TradingAction and no stream position. Before version 4 it has no `sequencing`.
+OrderRecord read_old_order(std::string_view& input, char version) {
   uint8_t record_index = 0;
   OrderRecord order{};
-  read_values(input, record_index, order.id, order.trader, order.expiry_height, order.expiry_time_ms,
-              std::get<TradingAction>(order.action), order.intended_time_us, order.preconfirmation, order.refusal,
-              order.resolution, order.resolution_time_us, order.saved_height);
+  read_values(input, record_index, order.id, order.trader, order.expiry_height, order.expiry_time_ms);
+  if (version < '3') {
+    read_values(input, std::get<TradingAction>(order.action));
+  } else {
+    read_values(input, order.action, order.stream);
+  }
+  read_values(input, order.intended_time_us, order.preconfirmation, order.refusal, order.resolution,
+              order.resolution_time_us, order.saved_height);
   return order;
 }
 
@@ -54,8 +57,9 @@ HistoryFile::HistoryFile(const std::filesystem::path& path) : path_(path), file_
   if (!file_) throw std::runtime_error(fmt::format("cannot read {}: {}", path.string(), std::strerror(errno)));
   std::string magic(history_magic.size(), '\0');
   file_.read(magic.data(), std::ssize(magic));
-  is_version_2_ = magic == first_history_magic || magic == second_history_magic;
-  if (magic != history_magic && !is_version_2_) {
+  version_ = magic.back();
+  if (!magic.starts_with(history_magic.substr(0, magic.size() - 1)) || version_ < '1' ||
+      version_ > history_magic.back()) {
     throw std::runtime_error(
         fmt::format("{} is not a history: it does not start with '{}'", path.string(), history_magic));
   }
@@ -90,8 +94,8 @@ HeightRecords HistoryFile::read_records(Height height) {
     const std::string frame = read_frame(unread_offsets_.extract(unread_offsets_.begin()).mapped());
     for (std::string_view input = frame; !input.empty();) {
       HistoryRecord record;
-      if (is_version_2_ && input.front() == 0) {
-        record = read_version_2_order(input);
+      if (version_ < history_magic.back() && input.front() == 0) {
+        record = read_old_order(input, version_);
       } else {
         read_values(input, record);
       }

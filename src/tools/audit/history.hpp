@@ -9,9 +9,7 @@
 
 namespace tuvalo::audit {
 
-inline constexpr std::string_view history_magic = "tuvalo-history-3";
-// Its orders have a TradingAction and no stream position.
-inline constexpr std::string_view second_history_magic = "tuvalo-history-2";
+inline constexpr std::string_view history_magic = "tuvalo-history-4";
 inline constexpr Height summary_frame_height = UINT64_MAX;
 
 TUVALO_NAMED_ENUM(Resolution, unresolved, finalized, dropped, unknown, not_sent)
@@ -43,8 +41,9 @@ struct OrderRecord {
   Resolution resolution;
   int64_t resolution_time_us;
   Height saved_height;
+  std::optional<Preconfirmation> sequencing{};
   TUVALO_FIELDS(id, trader, expiry_height, expiry_time_ms, action, stream, intended_time_us, preconfirmation, refusal,
-                resolution, resolution_time_us, saved_height)
+                resolution, resolution_time_us, saved_height, sequencing)
 };
 
 struct UpdateRecord {
@@ -121,7 +120,7 @@ class HistoryFile {
 
   std::filesystem::path path_;
   std::ifstream file_;
-  bool is_version_2_ = false;
+  char version_ = 0;  // The last character of the magic.
   RunSummary summary_{};
   std::multimap<Height, uint64_t> unread_offsets_;
   std::map<Height, HeightRecords> records_;

@@ -24,8 +24,15 @@ void PreconfirmationCounter::count_order(const OrderRecord& record, Height carri
   if (!record.preconfirmation) return;
   const bool is_saved = record.resolution == Resolution::finalized && record.saved_height <= record.expiry_height;
   if (is_saved) ++block_counts_[count_blocks_until_saved(record)];
-  const PromisedOrder order{record.id, record.trader, record.expiry_height, carried_height, is_saved, was_skipped};
+  PromisedOrder order{record.id, record.trader, record.expiry_height, carried_height, is_saved, was_skipped};
   const Round round(record.preconfirmation->epoch, record.preconfirmation->round);
+  add_promise(round, order);
+  if (!record.sequencing) return;
+  order.is_counted = false;
+  if (const Round other(record.sequencing->epoch, record.sequencing->round); other != round) add_promise(other, order);
+}
+
+void PreconfirmationCounter::add_promise(const Round& round, const PromisedOrder& order) {
   if (blocks_by_round_.lower_bound(round) == blocks_by_round_.end()) {
     waiting_orders_.emplace(round, order);
   } else {
@@ -40,9 +47,9 @@ void PreconfirmationCounter::judge_promise(const Round& round, const PromisedOrd
   const bool is_carried = order.carried_height != 0 &&
                           (order.carried_height < next_height || (order.carried_height == next_height && is_binding));
   if (is_carried && order.is_saved && !order.was_skipped) {
-    ++kept_count_;
+    kept_count_ += order.is_counted;
   } else if (!is_binding) {
-    ++(order.is_saved ? void_saved_count_ : void_dropped_count_);
+    (order.is_saved ? void_saved_count_ : void_dropped_count_) += order.is_counted;
   } else {
     ++missed_count_;
     if (next->second.version == 1) return;  // It promised a batch, which PromiseChecker follows.

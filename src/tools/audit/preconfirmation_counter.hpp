@@ -35,9 +35,11 @@ class PreconfirmationCounter {
     Height carried_height = 0;
     bool is_saved = false;
     bool was_skipped = false;
+    bool is_counted = true;  // False for an order's second promise.
   };
   using Round = std::pair<uint32_t, uint64_t>;  // With its epoch.
 
+  void add_promise(const Round& round, const PromisedOrder& order);
   void judge_promise(const Round& round, const PromisedOrder& order);
   uint64_t count_blocks_until_saved(const OrderRecord& record) const;
 

@@ -39,5 +39,20 @@ TEST(PreconfirmationCounter, APromiseBindsWhateverTheExpiryHeight) {
   EXPECT_THAT(judge_order(Resolution::dropped, 10, 0), ElementsAre(HasSubstr("nor an ancestor carries it")));
 }
 
+TEST(PreconfirmationCounter, JudgesTheSequencingPromiseOfAnEarlierRound) {
+  Findings findings;
+  PreconfirmationCounter counter(findings);
+  counter.add_block({protocol::Epoch(1), protocol::Round(12), protocol::Height(10)});
+  counter.add_block({protocol::Epoch(1), protocol::Round(13), protocol::Height(11)});
+  const OrderRecord record{.expiry_height = 15,
+                           .preconfirmation = Preconfirmation{0, 1, 13},
+                           .resolution = Resolution::finalized,
+                           .saved_height = 11,
+                           .sequencing = Preconfirmation{0, 1, 12}};
+  counter.add_order(record);
+  counter.count_order(record, 11, false);
+  EXPECT_THAT(findings.get_messages(), ElementsAre(HasSubstr("the leader of block 10 promised")));
+}
+
 }  // namespace
 }  // namespace tuvalo::audit

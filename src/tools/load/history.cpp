@@ -11,7 +11,7 @@ namespace {
 using protocol::Height;
 
 // The digit is the format version.
-constexpr std::string_view file_magic = "tuvalo-history-3";
+constexpr std::string_view file_magic = "tuvalo-history-4";
 constexpr size_t target_frame_bytes = 256 << 10;
 constexpr size_t max_queued_frame_count = 2048;
 // No record concerns this height, so it marks the frame that holds the RunSummary.

@@ -37,9 +37,10 @@ struct OrderRecord {
   std::optional<protocol::AdmissionRefusal> refusal;
   Resolution resolution = Resolution::unresolved;
   Duration resolution_time{};
-  protocol::Height saved_height;  // If `resolution` is finalized.
+  protocol::Height saved_height;                    // If `resolution` is finalized.
+  std::optional<PreconfirmationRecord> sequencing;  // The promise that fixed its priority.
   TUVALO_FIELDS(id, trader, expiry, action, stream, intended_time, preconfirmation, refusal, resolution,
-                resolution_time, saved_height)
+                resolution_time, saved_height, sequencing)
 
   // The lowest height at which the order may execute.
   protocol::Height get_first_height() const;

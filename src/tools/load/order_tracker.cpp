@@ -64,7 +64,7 @@ void OrderTracker::resolve_saved_orders(size_t max_count) {
     Order& order = get_order(tag);
     order.saved_height = height;
     samples.push_back({order.send_time, height, position, order.origin.client_id,
-                       order.preconfirmation && protocol::is_named_cancel(order.action)});
+                       order.sequencing && protocol::is_named_cancel(order.action)});
     resolve_order(tag, Resolution::finalized, time);
   }
   priority_.add_samples(std::move(samples));
@@ -104,9 +104,11 @@ void OrderTracker::count_finalized(const Order& order) {
   if (order.preconfirmation) ++statistics_.preconfirmed_finalized_count;
   // An outcome that arrives without a pre-confirmation is the first confirmation that the trader gets.
   const Duration confirmation_time = order.preconfirmation ? order.preconfirmation->time : order.resolution_time;
+  const Duration sequencing_time = order.sequencing ? order.sequencing->time : order.resolution_time;
   for (Interval* interval :
        {&statistics_.get_interval(order.intended_time), &statistics_.groups[order.origin.is_light].orders}) {
     interval->preconfirmation.record(confirmation_time - order.intended_time);
+    interval->sequencing.record(sequencing_time - order.intended_time);
     interval->finality.record(order.resolution_time - order.intended_time);
   }
   statistics_.first_outcome_time = std::min(statistics_.first_outcome_time, order.resolution_time);
@@ -117,6 +119,11 @@ void OrderTracker::on_preconfirmed(const client::OrderRef& order, const client::
   const protocol::Promise& promise = preconfirmed->message.promise.promise;
   get_order(order.tag).preconfirmation = {get_elapsed(), promise.epoch, promise.round};
   ++statistics_.preconfirmed_count;
+}
+
+void OrderTracker::on_sequenced(const client::OrderRef& order, const client::PreconfirmedPtr& promise) {
+  const protocol::Promise& terms = promise->message.promise.promise;
+  get_order(order.tag).sequencing = {get_elapsed(), terms.epoch, terms.round};
 }
 
 void OrderTracker::on_connection_error(const Error& error) {

@@ -56,6 +56,7 @@ class OrderTracker final : public client::Listener {
   Statistics finish();
 
   void on_preconfirmed(const client::OrderRef& order, const client::PreconfirmedPtr& preconfirmed) override;
+  void on_sequenced(const client::OrderRef& order, const client::PreconfirmedPtr& promise) override;
   void on_connection_error(const Error& error) override;
   void on_refused(const client::OrderRef& order, protocol::AdmissionRefusal reason) override;
   void on_saved(const client::OrderRef& order, const client::Saved& saved) override;

@@ -44,11 +44,14 @@ TEST_F(Tracker, MeasuresFromIntendedTimeNotFromLateSend) {
   const auto order = send_order();
   clock.now += 2ms;
   preconfirm_order(order);
-  clock.now += 100ms;
+  clock.now += 10ms;
+  tracker.on_sequenced(order, std::make_shared<client::Preconfirmed>());
+  clock.now += 90ms;
   save_order(order);
   const Statistics statistics = tracker.finish();
   EXPECT_EQ(statistics.send_lag.compute_quantile(1000, 1), 30ms);
   EXPECT_EQ(statistics.intervals[0].preconfirmation.compute_quantile(1000, 1), 32ms);
+  EXPECT_EQ(statistics.intervals[0].sequencing.compute_quantile(1000, 1), 42ms);
   EXPECT_EQ(statistics.intervals[0].finality.compute_quantile(1000, 1), 132ms);
 }
 

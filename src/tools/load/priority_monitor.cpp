@@ -28,7 +28,7 @@ void PriorityMonitor::count_pairs(std::vector<ExecutionSample>& samples) {
   auto first = samples.begin();  // The first that is late enough.
   auto second = first;           // The next after it of another client than `first`.
   for (const ExecutionSample& cancel : samples) {
-    if (!cancel.is_preconfirmed_cancel) continue;
+    if (!cancel.is_sequenced_cancel) continue;
     while (first != samples.end() && first->send_time < cancel.send_time + min_pair_distance) ++first;
     if (first == samples.end()) return;
     second = std::max(second, first);

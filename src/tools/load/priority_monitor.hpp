@@ -1,4 +1,4 @@
-// Measures what a pre-confirmation is worth as priority. Each pre-confirmed cancel is paired with the first action that
+// Measures what sequencing is worth as priority. Each sequenced cancel is paired with the first action that
 // another client sent at least 5 ms later, and the pair is inverted if that action executed first.
 #pragma once
 
@@ -15,7 +15,7 @@ struct ExecutionSample {
   protocol::Height height;
   uint32_t position = 0;
   uint32_t client_id = 0;
-  bool is_preconfirmed_cancel = false;
+  bool is_sequenced_cancel = false;
 };
 
 struct PriorityCounts {

@@ -12,7 +12,7 @@ namespace {
 namespace json = boost::json;
 
 // The suffix is the format version of the encoded Report.
-constexpr std::string_view merge_data_key = "merge_data_3";
+constexpr std::string_view merge_data_key = "merge_data_4";
 
 // Boost.JSON writes every double with an exponent, which is hard to read, so objects are formatted here.
 class ObjectWriter {
@@ -63,12 +63,14 @@ std::string format_timeline(const std::vector<Interval>& intervals, const std::v
   std::vector<uint64_t> finalized_counts;
   std::vector<std::string> preconfirmation;
   std::vector<std::string> max_preconfirmation;
+  std::vector<std::string> sequencing;
   std::vector<std::string> finality;
   for (const Interval& interval : intervals) {
     sent_counts.push_back(interval.sent_count);
     finalized_counts.push_back(interval.finality.get_count());
     preconfirmation.push_back(format_ms(interval.preconfirmation.compute_quantile(990, interval.sent_count)));
     max_preconfirmation.push_back(format_ms(interval.preconfirmation.compute_quantile(1000, interval.sent_count)));
+    sequencing.push_back(format_ms(interval.sequencing.compute_quantile(990, interval.sent_count)));
     finality.push_back(format_ms(interval.finality.compute_quantile(990, interval.sent_count)));
   }
   std::vector<uint64_t> block_counts;
@@ -83,6 +85,7 @@ std::string format_timeline(const std::vector<Interval>& intervals, const std::v
       .add("finalized", format_array(finalized_counts))
       .add("preconfirmation_p99_ms", format_array(preconfirmation))
       .add("preconfirmation_max_ms", format_array(max_preconfirmation))
+      .add("sequencing_p99_ms", format_array(sequencing))
       .add("finality_p99_ms", format_array(finality))
       .add("blocks", format_array(block_counts))
       .add("max_block_gap_ms", format_array(block_gaps))
@@ -94,6 +97,7 @@ std::string format_group(const ClientGroup& group) {
       .add("client_count", group.client_count)
       .add("sent", group.orders.sent_count)
       .add("preconfirmation_ms", format_quantiles(group.orders.preconfirmation, group.orders.sent_count))
+      .add("sequencing_ms", format_quantiles(group.orders.sequencing, group.orders.sent_count))
       .add("finality_ms", format_quantiles(group.orders.finality, group.orders.sent_count))
       .finish();
 }
@@ -145,6 +149,7 @@ void Interval::merge(const Interval& other) {
   refused_count += other.refused_count;
   dropped_count += other.dropped_count;
   preconfirmation.merge(other.preconfirmation);
+  sequencing.merge(other.sequencing);
   finality.merge(other.finality);
 }
 
@@ -203,6 +208,7 @@ std::string format_report(const Report& report) {
       .add("liquidations", statistics.liquidation_count)
       .add("finalized_per_second", format_rate(finalized_count, outcome_period))
       .add("preconfirmation_ms", format_quantiles(total.preconfirmation, total.sent_count))
+      .add("sequencing_ms", format_quantiles(total.sequencing, total.sent_count))
       .add("finality_ms", format_quantiles(total.finality, total.sent_count))
       .add("worst_window_preconfirmation_p99_ms", format_ms(compute_worst_window_p99(statistics.intervals)))
       .add("max_block_gap_ms", format_ms(report.max_block_gap))

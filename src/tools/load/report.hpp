@@ -16,10 +16,11 @@ struct Interval {
   uint64_t sent_count = 0;
   uint64_t refused_count = 0;
   uint64_t dropped_count = 0;
-  // Both hold finalized orders only, so every other order counts as infinite.
+  // These hold finalized orders only, so every other order counts as infinite.
   Histogram preconfirmation;
+  Histogram sequencing;
   Histogram finality;
-  TUVALO_FIELDS(sent_count, refused_count, dropped_count, preconfirmation, finality)
+  TUVALO_FIELDS(sent_count, refused_count, dropped_count, preconfirmation, sequencing, finality)
 
   void merge(const Interval& other);
 };

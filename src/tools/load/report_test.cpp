@@ -18,6 +18,7 @@ void add_orders(Report& report, Duration intended_time, int count, std::optional
   interval.sent_count += count;
   for (int index = 0; latency && index < count; ++index) {
     interval.preconfirmation.record(*latency);
+    interval.sequencing.record(*latency + 1ms);
     interval.finality.record(*latency + 100ms);
   }
 }
@@ -52,6 +53,7 @@ TEST(Report, OrdersWithoutOutcomeAreInfinite) {
   EXPECT_EQ(json.at("finalized"), 995);
   EXPECT_EQ(json.at("unresolved"), 2);
   EXPECT_EQ(json.at("preconfirmation_ms"), boost::json::parse(R"({"p50":2.0,"p99":2.0,"p999":null,"max":null})"));
+  EXPECT_EQ(json.at("sequencing_ms"), boost::json::parse(R"({"p50":3.0,"p99":3.0,"p999":null,"max":null})"));
 }
 
 TEST(Report, WorstWindowShowsSpikeThatWholeRunHides) {

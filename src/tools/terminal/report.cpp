@@ -166,6 +166,7 @@ Report describe_finality(const client::OrderProgress& progress) {
   return {
       {"height", progress.outcome->height.value},
       {"preconfirmed_us", progress.preconfirmed ? json::value(progress.preconfirmation_latency / 1us) : json::value()},
+      {"sequenced_us", progress.sequenced ? json::value(progress.sequencing_latency / 1us) : json::value()},
       {"saved_us", progress.final_latency / 1us}};
 }
 

@@ -27,6 +27,7 @@ TEST_F(ClientTest, PreconfirmsThenSavesEachOrderOnceInOrder) {
   trader.submit(account, 3000);
   ASSERT_TRUE(trader.wait_until_resolved());
   EXPECT_EQ(trader.preconfirmed, trader.submitted);
+  EXPECT_EQ(trader.sequenced, trader.submitted);
   EXPECT_EQ(trader.saved, trader.submitted);
   EXPECT_EQ(chain.executed_orders, trader.submitted);
   EXPECT_THAT(trader.errors, IsEmpty());

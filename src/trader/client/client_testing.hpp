@@ -17,7 +17,7 @@ struct TestClient final : Listener {
   crypto::SeededRandom random;
   std::shared_ptr<Client> client;
 
-  std::vector<protocol::OrderId> submitted, preconfirmed, saved, dropped;
+  std::vector<protocol::OrderId> submitted, preconfirmed, sequenced, saved, dropped;
   std::vector<protocol::AdmissionRefusal> refusals;
   std::vector<UnknownCause> unknown_causes;
   std::vector<ResumedAction> signed_actions;
@@ -25,7 +25,7 @@ struct TestClient final : Listener {
   std::vector<bool> logins;
   std::vector<ClientStatus> statuses;
   std::vector<std::string> errors;
-  PreconfirmedPtr last_preconfirmed;
+  PreconfirmedPtr last_preconfirmed, last_sequenced;
 
   // Connects to validator 0, knowing only the chain id and that address.
   explicit TestClient(ScriptedChain& test_chain, uint64_t seed = 1, WorkerPool* signing_pool = nullptr,
@@ -74,6 +74,10 @@ struct TestClient final : Listener {
   void on_preconfirmed(const OrderRef& order, const PreconfirmedPtr& evidence) override {
     preconfirmed.push_back(order.id);
     last_preconfirmed = evidence;
+  }
+  void on_sequenced(const OrderRef& order, const PreconfirmedPtr& promise) override {
+    sequenced.push_back(order.id);
+    last_sequenced = promise;
   }
   void on_refused(const OrderRef& /*order*/, protocol::AdmissionRefusal reason) override { refusals.push_back(reason); }
   void on_saved(const OrderRef& order, const Saved& /*saved*/) override { saved.push_back(order.id); }

@@ -50,8 +50,12 @@ class Listener {
 
   // Before the order first leaves. Store `action` to resume the order after a restart.
   virtual void on_signed(const OrderRef& /*order*/, const crypto::SignedAction& /*action*/) {}
-  // At most once. It promises inclusion, not a fill. An order can be saved without it.
+  // At most once, at the first verified promise. It promises inclusion, not priority or a fill. An order can be saved
+  // without it.
   virtual void on_preconfirmed(const OrderRef& /*order*/, const PreconfirmedPtr& /*preconfirmed*/) {}
+  // At most once, after on_preconfirmed(): no leader before that of `promise` still takes orders, so the order's
+  // priority is fixed. A pre-confirmed order that is saved gets it before on_update() and on_saved().
+  virtual void on_sequenced(const OrderRef& /*order*/, const PreconfirmedPtr& /*promise*/) {}
   // At most once, and never after on_preconfirmed(). The order is not sent again. This is one validator's word, and
   // the order may still execute: wait for one of the three calls below before replacing it.
   virtual void on_refused(const OrderRef& /*order*/, protocol::AdmissionRefusal /*reason*/) {}

@@ -1,5 +1,5 @@
-// Verified promises that are not reported yet, because an earlier leader still takes orders, which would execute first.
-// A pure state machine.
+// The promises of orders that are pre-confirmed but not sequenced: an earlier leader still takes orders, which would
+// execute first. A pure state machine.
 #pragma once
 
 #include <map>

@@ -21,6 +21,7 @@ struct EarlyPromiseTest : testing::TestWithParam<PromisePath> {
     chain.is_halted = true;
     open_round(0);
     trader.preconfirmed.clear();
+    trader.sequenced.clear();
   }
 
   void open_round(uint64_t offset) {
@@ -39,18 +40,25 @@ TEST_P(EarlyPromiseTest, WaitsForTheEarlierCutoffAndCausesNoMove) {
     trader.submit(account);
     chain.loop.run_for(1ms);
   }
-  EXPECT_EQ(trader.preconfirmed.size(), 0);
-  open_round(6);
+  chain.loop.run_for(10ms);
+  EXPECT_EQ(trader.sequenced.size(), 0);
   EXPECT_EQ(trader.preconfirmed.size(), order_count);
+  open_round(6);
+  EXPECT_EQ(trader.sequenced.size(), order_count);
   EXPECT_THAT(trader.errors, testing::IsEmpty());
 }
 
 TEST_P(EarlyPromiseTest, IsReplacedByASlowerPromiseOfTheOpenRound) {
   chain.loop.server_delays[ScriptedChain::get_port(1)] = 10ms;
-  EXPECT_LT(trader.measure_preconfirmation(account), 25ms);
-  EXPECT_EQ(trader.last_preconfirmed->leader, 1);
-  open_round(1);
+  const Instant start_time = chain.loop.get_now();
+  EXPECT_LT(trader.measure_preconfirmation(account), 10ms);
+  EXPECT_EQ(trader.last_preconfirmed->leader, 2);
+  ASSERT_TRUE(chain.loop.run_until([&] { return !trader.sequenced.empty(); }));
+  EXPECT_LT(chain.loop.get_now() - start_time, 25ms);
+  EXPECT_EQ(trader.last_sequenced->leader, 1);
   EXPECT_EQ(trader.preconfirmed.size(), 1);
+  open_round(1);
+  EXPECT_EQ(trader.sequenced.size(), 1);
 }
 
 TEST_P(EarlyPromiseTest, IsReportedAsEvidenceBeforeADrop) {
@@ -58,7 +66,8 @@ TEST_P(EarlyPromiseTest, IsReportedAsEvidenceBeforeADrop) {
   chain.is_losing_batches = true;
   trader.submit(account);
   chain.loop.run_for(20ms);
-  EXPECT_EQ(trader.preconfirmed.size(), 0);
+  EXPECT_EQ(trader.preconfirmed.size(), 1);
+  EXPECT_EQ(trader.sequenced.size(), 0);
   chain.is_halted = false;
   ASSERT_TRUE(trader.wait_until_resolved());
   EXPECT_EQ(trader.dropped.size(), 1);
@@ -90,10 +99,10 @@ TEST(HeldPromises, APromiseWaitsForItsOutcomeIfNoValidatorNamesARound) {
   chain.validators[chain.get_upcoming_leader(0)].ingress->set_reservation(std::nullopt);
   trader.submit(account);
   chain.loop.run_for(100ms);
-  EXPECT_EQ(trader.preconfirmed.size(), 0);
+  EXPECT_EQ(trader.sequenced.size(), 0);
   chain.is_halted = false;
   ASSERT_TRUE(trader.wait_until_resolved());
-  EXPECT_EQ(trader.preconfirmed.size(), 1);
+  EXPECT_EQ(trader.sequenced.size(), 1);
 }
 
 }  // namespace

@@ -35,7 +35,7 @@ struct Order {
   // It has gone to a leader, or left twice. So a refusal does not rule out a promise.
   bool has_several_copies = false;
   bool is_preconfirmed = false;
-  bool is_promise_reported = false;  // Otherwise HeldPromises has the promise of a pre-confirmed order.
+  bool is_sequenced = false;  // Otherwise HeldPromises has the promise of a pre-confirmed order.
   bool is_refused = false;
   bool is_resolved = false;
   protocol::Epoch key_epoch;

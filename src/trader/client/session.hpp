@@ -97,7 +97,7 @@ class Session final : public Client,
   void schedule_login_retry(AccountIndex account);
   Result<> handle(Link& link, protocol::Preconfirmation& message);
   Result<> handle(Link& link, const protocol::OpenRound& round);
-  void report_promise(Order& order, const PreconfirmedPtr& promise);
+  void report_sequenced(Order& order, const PreconfirmedPtr& promise);
   Result<> handle(Link& link, const protocol::Refusals& refusals);
   Result<> handle(Link& link, const protocol::ProvenUpdates& updates);
   Result<> handle(Link& link, const protocol::UpdatesReply& reply);
@@ -105,6 +105,7 @@ class Session final : public Client,
   bool is_known_epoch(protocol::Epoch epoch) const { return context_.get_verifier().find_committee(epoch) != nullptr; }
   void advance_head(const protocol::Hashed<protocol::ResultHeader>& header, Instant time);
   void deliver(AccountIndex account, const protocol::ResultHeader& header, const protocol::AccountUpdate& update);
+  void sequence_executed_orders(const protocol::AccountUpdate& update);
   void report_outcomes(AccountIndex account, const protocol::ResultHeader& header,
                        const protocol::AccountUpdate& update);
   void deliver_kept_updates(AccountIndex account);

@@ -141,7 +141,7 @@ Result<> Session::handle(Link& link, protocol::Preconfirmation& message) {
   // A promise of another witness is worthless, because that copy may be invalid.
   const auto find_awaited_order = [this](const crypto::OrderFingerprint& promised) {
     Order* order = orders_.find(promised.commitment);
-    const bool is_awaited = order != nullptr && !order->is_promise_reported && !order->is_refused;
+    const bool is_awaited = order != nullptr && !order->is_sequenced && !order->is_refused;
     return is_awaited && order->witness_digest == promised.witness_digest ? order : nullptr;
   };
   if (std::ranges::none_of(message.orders, find_awaited_order)) return {};
@@ -165,12 +165,14 @@ Result<> Session::handle(Link& link, protocol::Preconfirmation& message) {
     if (order == nullptr) continue;
     monitor_.on_preconfirmation(context_.get_now());
     const bool has_held_promise = std::exchange(order->is_preconfirmed, true);
+    const OrderNumber number = orders_.get_number(*order);
+    if (!has_held_promise) context_.get_listener().on_preconfirmed(make_ref(*order), preconfirmed);
     if (must_hold) {
-      held_promises_.add_promise(orders_.get_number(*order), *link.get_validator(), preconfirmed);
+      held_promises_.add_promise(number, *link.get_validator(), preconfirmed);
       continue;
     }
-    if (has_held_promise) held_promises_.take_promise(orders_.get_number(*order));
-    report_promise(*order, preconfirmed);
+    if (has_held_promise) held_promises_.take_promise(number);
+    report_sequenced(*orders_.find(number), preconfirmed);
   }
   return {};
 }
@@ -178,13 +180,13 @@ Result<> Session::handle(Link& link, protocol::Preconfirmation& message) {
 Result<> Session::handle(Link& link, const protocol::OpenRound& round) {
   if (!link.get_validator()) return {};
   for (const auto& [number, promise] : held_promises_.release_promises(*link.get_validator(), round))
-    report_promise(*orders_.find(number), promise);
+    report_sequenced(*orders_.find(number), promise);
   return {};
 }
 
-void Session::report_promise(Order& order, const PreconfirmedPtr& promise) {
-  order.is_promise_reported = true;
-  context_.get_listener().on_preconfirmed(make_ref(order), promise);
+void Session::report_sequenced(Order& order, const PreconfirmedPtr& promise) {
+  order.is_sequenced = true;
+  context_.get_listener().on_sequenced(make_ref(order), promise);
 }
 
 Result<> Session::handle(Link& link, const protocol::Refusals& refusals) {
@@ -216,6 +218,7 @@ Result<> Session::handle(Link& link, const protocol::ProvenUpdates& updates) {
     if (context_.accounts[*account].stream->accept(header, update)) {
       deliver(*account, header, update);
     } else if (!update.is_registered) {
+      sequence_executed_orders(update);
       report_outcomes(*account, header, update);
     }
     deliver_kept_updates(*account);
@@ -249,13 +252,17 @@ Result<> Session::handle(Link& /*link*/, const protocol::Certificates& reply) {
 void Session::deliver(AccountIndex account, const protocol::ResultHeader& header,
                       const protocol::AccountUpdate& update) {
   context_.accounts[account].update_height = std::max(context_.accounts[account].update_height, update.height);
+  sequence_executed_orders(update);
+  context_.get_listener().on_update(header, update);
+  report_outcomes(account, header, update);
+}
+
+void Session::sequence_executed_orders(const protocol::AccountUpdate& update) {
   for (const protocol::OrderOutcome& outcome : update.outcomes) {
     Order* order = held_promises_.is_empty() ? nullptr : orders_.find(outcome.order_id);
     if (order == nullptr) continue;
-    if (const auto promise = held_promises_.take_promise(orders_.get_number(*order))) report_promise(*order, promise);
+    if (const auto promise = held_promises_.take_promise(orders_.get_number(*order))) report_sequenced(*order, promise);
   }
-  context_.get_listener().on_update(header, update);
-  report_outcomes(account, header, update);
 }
 
 void Session::report_outcomes(AccountIndex account, const protocol::ResultHeader& header,
@@ -279,11 +286,8 @@ void Session::deliver_kept_updates(AccountIndex account) {
 
 OrderRef Session::resolve(Order& order) {
   const OrderRef reference = make_ref(order);
-  const PreconfirmedPtr promise =
-      order.is_promise_reported ? nullptr : held_promises_.take_promise(orders_.get_number(order));
+  if (order.is_preconfirmed && !order.is_sequenced) held_promises_.take_promise(orders_.get_number(order));
   orders_.resolve(order);
-  // No later order can pass it any more, and the promise is evidence.
-  if (promise) context_.get_listener().on_preconfirmed(reference, promise);
   return reference;
 }
 

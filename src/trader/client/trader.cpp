@@ -49,9 +49,9 @@ struct OrderHandle::State {
     changed.notify_all();
   }
 
-  Result<OrderProgress> wait_until(OrderState min_state, Duration timeout) {
+  Result<OrderProgress> wait_until(bool (*is_reached)(const OrderProgress&), Duration timeout) {
     std::unique_lock lock(mutex);
-    if (changed.wait_for(lock, limit_timeout(timeout), [&] { return !progress || progress->state >= min_state; }))
+    if (changed.wait_for(lock, limit_timeout(timeout), [&] { return !progress || is_reached(*progress); }))
       return progress;
     const std::lock_guard status_lock(shared->mutex);
     return make_error("the order is still {} after {} ms and may yet execute{}", get_name(progress->state),
@@ -60,11 +60,16 @@ struct OrderHandle::State {
 };
 
 Result<OrderProgress> OrderHandle::wait_for_preconfirmation(Duration timeout) const {
-  return state_->wait_until(OrderState::preconfirmed, timeout);
+  return state_->wait_until([](const OrderProgress& order) { return order.state != OrderState::sent; }, timeout);
+}
+
+Result<OrderProgress> OrderHandle::wait_for_sequencing(Duration timeout) const {
+  return state_->wait_until(
+      [](const OrderProgress& order) { return order.sequenced || order.state > OrderState::preconfirmed; }, timeout);
 }
 
 Result<OrderProgress> OrderHandle::wait_until_final(Duration timeout) const {
-  return state_->wait_until(OrderState::saved, timeout);
+  return state_->wait_until([](const OrderProgress& order) { return order.is_final(); }, timeout);
 }
 
 Outcome make_outcome(const Saved& saved) {
@@ -203,9 +208,10 @@ class ThreadedTrader final : public Trader, public Listener {
     const Duration latency = runtime_.get_clock().get_now() - found->second->submit_time;
     found->second->update([&](Result<OrderProgress>& progress) {
       progress->state = new_state;
-      if (new_state == OrderState::preconfirmed) progress->preconfirmation_latency = latency;
-      if (progress->is_final()) progress->final_latency = latency;
       change(*progress);
+      if (new_state == OrderState::preconfirmed)
+        (progress->sequenced ? progress->sequencing_latency : progress->preconfirmation_latency) = latency;
+      if (progress->is_final()) progress->final_latency = latency;
     });
     if (new_state >= OrderState::saved) orders_.erase(found);
   }
@@ -223,6 +229,10 @@ class ThreadedTrader final : public Trader, public Listener {
   void on_preconfirmed(const OrderRef& order, const PreconfirmedPtr& preconfirmed) override {
     listener_.on_preconfirmed(order, preconfirmed);
     advance(order, OrderState::preconfirmed, [&](OrderProgress& progress) { progress.preconfirmed = preconfirmed; });
+  }
+  void on_sequenced(const OrderRef& order, const PreconfirmedPtr& promise) override {
+    listener_.on_sequenced(order, promise);
+    advance(order, OrderState::preconfirmed, [&](OrderProgress& progress) { progress.sequenced = promise; });
   }
   void on_refused(const OrderRef& order, protocol::AdmissionRefusal reason) override {
     listener_.on_refused(order, reason);

@@ -25,9 +25,11 @@ struct OrderProgress {
   OrderState state = OrderState::sent;
   protocol::OrderId id{};
   PreconfirmedPtr preconfirmed;  // The leader's promise, as evidence.
+  PreconfirmedPtr sequenced;     // Set once the order's priority is fixed. See Listener::on_sequenced().
   std::optional<protocol::AdmissionRefusal> admission_refusal;
   std::optional<Outcome> outcome;  // Present if the state is `saved`.
   Duration preconfirmation_latency{};
+  Duration sequencing_latency{};
   Duration final_latency{};
 
   bool is_final() const { return state >= OrderState::saved; }
@@ -38,10 +40,12 @@ class OrderHandle {
   struct State;
   explicit OrderHandle(std::shared_ptr<State> state) : state_(std::move(state)) {}
 
-  // Both fail if the order could not be submitted, or after `timeout`, naming a stall with its height and age. The
+  // All fail if the order could not be submitted, or after `timeout`, naming a stall with its height and age. The
   // order may still execute after a timeout.
   // Returns once the state has left `sent`.
   [[nodiscard]] Result<OrderProgress> wait_for_preconfirmation(Duration timeout = 10s) const;
+  // Returns once OrderProgress::sequenced is set, or the state has passed `preconfirmed`.
+  [[nodiscard]] Result<OrderProgress> wait_for_sequencing(Duration timeout = 10s) const;
   [[nodiscard]] Result<OrderProgress> wait_until_final(Duration timeout = 10s) const;
 
  private:
