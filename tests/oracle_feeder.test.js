@@ -189,11 +189,6 @@ test("V49, V50: a restart gives no outlier its vote back, and ends no rate limit
   assert.equal(await runRound(), "BTCUSDC 110.0\n");
 });
 
-/** Passes while `checkCorrectBehavior` fails on the value `actual`. After a fix, call the check directly. */
-function assertKnownFailure(checkCorrectBehavior, actual) {
-  assert.throws(checkCorrectBehavior, { code: "ERR_ASSERTION", actual });
-}
-
 /**
  * Runs a feeder with the default `max_unchanged_ms`, and returns its price for each element of `rounds`, or undefined.
  * An element maps source names to prices. A number varies by less than a tick per reply, and a string is frozen.
@@ -213,26 +208,26 @@ async function collectFedPrices(context, rounds) {
   return posts.slice(0, rounds.length).map(({ prices: [price] }) => price && price.price_ticks / 10);
 }
 
-test("known issue V52: two sources that freeze together do not outvote a live one", async (context) => {
+test("V52: two sources that freeze together do not outvote a live one", async (context) => {
   const prices = await collectFedPrices(context, [
     ...Array(2).fill({ a: 100, b: 100, live: 100 }),
     ...[100, 104, 107, 110].map((live) => ({ a: "100", b: "100", live })),
   ]);
   assert.equal(prices[1], 100);
-  assertKnownFailure(() => assert.equal(prices.at(-1) ?? 110, 110), 100);
+  assert.deepEqual(prices.slice(3), [undefined, undefined, undefined]);
 });
 
-test("known issue V52: a source that froze during its outage forms no majority with a wrong one", async (context) => {
+test("V52: a source that froze during its outage forms no majority with a wrong one", async (context) => {
   const prices = await collectFedPrices(context, [
     ...Array(2).fill({ frozen: 100, live: 100, wrong: 100 }),
     { frozen: null, live: 110, wrong: 110 },
     ...Array(3).fill({ frozen: "105", live: 110, wrong: 105 }),
   ]);
   assert.deepEqual(prices.slice(1, 3), [100, 110]);
-  assertKnownFailure(() => assert.equal(prices.at(-1) ?? 110, 110), 105);
+  assert.deepEqual(prices.slice(3), [undefined, undefined, undefined]);
 });
 
-test("known issue V53: Retry-After applies to a 429 whose body is oversized or stalls", async (context) => {
+test("V53: Retry-After applies to a 429 whose body is oversized or stalls", async (context) => {
   const { origin, requestCounts } = await startVenue(context, (path, response) => {
     if (path === "/a" || path === "/b") return { price: 100 };
     // The body of "/stalled" is shorter than its Content-Length.
@@ -242,7 +237,7 @@ test("known issue V53: Retry-After applies to a 429 whose body is oversized or s
   const path = await writeConfig(formatSources(origin, ["a", "b", "complete", "oversized", "stalled"]));
   for (let round = 0; round < 2; ++round) await runTuvaloToExit(["oracle-feeder", "--once", "--config", path]);
   assert.deepEqual([requestCounts["/a"], requestCounts["/complete"]], [2, 1]);
-  for (const name of ["/oversized", "/stalled"]) assertKnownFailure(() => assert.equal(requestCounts[name], 1), 2);
+  for (const name of ["/oversized", "/stalled"]) assert.equal(requestCounts[name], 1, name);
 });
 
 test("the example configuration feeds 120 markets with one request per venue and round", async (context) => {

@@ -15,6 +15,7 @@ using Request = http::request<http::string_body>;
 
 constexpr size_t max_header_bytes = 64 << 10;
 constexpr size_t read_bytes = 64 << 10;
+constexpr unsigned min_error_status = 400;
 
 // Each step is an asynchronous operation that is run until the deadline, because Asio's blocking calls have no timeout.
 struct HttpClient::State {
@@ -93,10 +94,13 @@ struct HttpClient::State {
     boost::beast::flat_buffer buffer = make_read_buffer(max_header_bytes, read_bytes);
     BoundedParser<false> parser(max_header_bytes, options.max_body_bytes);
     parser.skip(request.method() == http::verb::head);
-    TUVALO_TRY(run_operation([&](auto on_finish) { http::async_read(stream, buffer, parser, on_finish); }));
+    const Result<> read = run_operation([&](auto on_finish) { http::async_read(stream, buffer, parser, on_finish); });
 
     http::response<http::string_body> message = parser.release();
-    if (!message.keep_alive()) disconnect();
+    // The status and headers of an error reply, such as Retry-After, apply even if its body is oversized or stalls.
+    if (!read && message.result_int() < min_error_status) return tl::unexpected(read.error());
+    if (!read) message.body().clear();
+    if (!read || !message.keep_alive()) disconnect();
     HttpResponse response{message.result_int(), message[http::field::content_type], std::move(message.body())};
     for (const auto& field : message) response.headers.emplace_back(field.name_string(), field.value());
     return response;

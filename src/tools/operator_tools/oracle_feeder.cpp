@@ -99,7 +99,9 @@ Result<PriceSample> OracleFeeder::read_sample(size_t source_index, const PriceRe
   const std::string key = fmt::format("{} {} {}{}{}", source_keys_[source_index], field.market, source.rows_pointer,
                                       field.symbol.value_or(""), *field.format.price_pointer);
   TUVALO_TRY(freshness_.check_price(key, *quote.price, quote.time, field.format.max_unchanged_time));
-  return PriceSample{source_index, quote.usd, json::serialize(*quote.price)};
+  PriceSample sample{source_index, quote.usd, json::serialize(*quote.price)};
+  if (field.format.max_unchanged_time != 0ms) sample.revision = format_revision(*quote.price, quote.time);
+  return sample;
 }
 
 void OracleFeeder::collect_samples(size_t source_index, RoundState& state) {
@@ -140,8 +142,10 @@ void OracleFeeder::decide_price(MarketId market, RoundState& state) {
   }
   const Result<Price> price =
       usd ? round_to_tick(*usd, parameters)
-          : make_error("no majority of its sources agrees; min_source_count is {}, and max_deviation_bps is {}",
-                       config_.agreement.min_source_count, config_.agreement.max_deviation_bps);
+          : make_error(
+                "no majority of its sources agrees and has changed since the others' prices did; "
+                "min_source_count is {}, and max_deviation_bps is {}",
+                config_.agreement.min_source_count, config_.agreement.max_deviation_bps);
   if (!price || (agreeing_count < source_count && agreeing_count <= config_.agreement.min_source_count))
     ++state.degraded_market_count;
   if (!price) {

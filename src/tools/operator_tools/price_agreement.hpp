@@ -1,9 +1,11 @@
 // Decides one market's price from its sources' prices. The result is a median, and exists only if more than half of the
 // sources, and at least `min_source_count`, lie within `max_deviation_bps` of it. One wrong source can therefore move
-// the result only toward the other sources' prices, or between them.
+// the result only toward the other sources' prices, or between them. A source outvotes another only if it has changed
+// since that one took its price, so frozen sources never outvote a live one.
 #pragma once
 
 #include <map>
+#include <set>
 #include <span>
 
 #include "operator_tools/feeder_config.hpp"
@@ -14,6 +16,9 @@ struct PriceSample {
   size_t source_index = 0;
   double usd = 0;
   std::string text;  // the price as the source wrote it
+  // The price with its timestamp: a change of it shows that the source is live. Absent if the price never counts as
+  // frozen.
+  std::optional<std::string> revision{};
 };
 
 class PriceAgreement {
@@ -31,6 +36,13 @@ class PriceAgreement {
   const OutlierTexts& get_outlier_texts() const { return outlier_texts_; }
 
  private:
+  using PricesBySource = std::map<size_t, double>;
+
+  void record_samples(std::span<const PriceSample> samples);
+  // Whether `voter` has changed while `dissenter` already had its price, and that price disagreed with `median`.
+  bool can_outvote(const PriceSample& voter, const PriceSample& dissenter, double median) const;
+  bool has_majority(std::span<const PriceSample> votes, double median) const;
+
   AgreementRules rules_;
   double last_usd_;
   // The text of each source's last outlier. The source may be frozen, so it has no vote while it repeats that text.
@@ -38,6 +50,10 @@ class PriceAgreement {
   OutlierTexts outlier_texts_;
   // By source index. A source that is down during a move becomes an outlier too, since it may return with this sample.
   std::map<size_t, PriceSample> latest_samples_;
+  std::set<size_t> replying_source_indexes_;  // of the last round
+  // By source index: all sources' prices in the round before its last change. A change across an outage has no known
+  // time, and leaves no entry.
+  std::map<size_t, PricesBySource> prices_before_change_;
 };
 
 }  // namespace tuvalo::operator_tools

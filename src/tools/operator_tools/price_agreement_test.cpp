@@ -53,6 +53,50 @@ TEST(PriceAgreementTest, AnOutlierVotesAgainOnceTheOthersReturnToIt) {
   EXPECT_EQ(decide_price(agreement, {100, 100}), 100);
 }
 
+// A source changes only with its price. A price of 0 is an outage.
+std::optional<double> decide_freezable_price(PriceAgreement& agreement, const std::vector<double>& prices) {
+  std::vector<PriceSample> samples;
+  for (size_t index = 0; index < prices.size(); ++index) {
+    const std::string text = std::to_string(prices[index]);
+    if (prices[index] != 0) samples.push_back({index, prices[index], text, text});
+  }
+  return agreement.decide_price(samples);
+}
+
+TEST(PriceAgreementTest, SourcesOutvoteAnotherOnlyAfterTheyChange) {
+  PriceAgreement agreement({}, 100);
+  ASSERT_EQ(decide_freezable_price(agreement, {100, 100, 100}), 100);
+  // They may have frozen just after this change.
+  EXPECT_EQ(decide_freezable_price(agreement, {100.1, 100.1, 110}), std::nullopt);
+  EXPECT_EQ(decide_freezable_price(agreement, {100.2, 100.1, 110.1}), std::nullopt);
+  EXPECT_EQ(decide_freezable_price(agreement, {100.2, 100.2, 110.2}), 100.2);
+  // A quiet market keeps its price until the outlier moves by more than max_deviation_bps.
+  EXPECT_EQ(decide_freezable_price(agreement, {100.2, 100.2, 110.3}), 100.2);
+  EXPECT_EQ(decide_freezable_price(agreement, {100.2, 100.2, 112}), std::nullopt);
+}
+
+TEST(PriceAgreementTest, FrozenSourcesDoNotOutvoteOneThatDriftsAway) {
+  PriceAgreement agreement({}, 100);
+  ASSERT_EQ(decide_freezable_price(agreement, {100.1, 100.1, 100.8}), 100.1);
+  ASSERT_EQ(decide_freezable_price(agreement, {100, 100, 100.9}), 100);
+  EXPECT_EQ(decide_freezable_price(agreement, {100, 100, 101.1}), std::nullopt);
+}
+
+TEST(PriceAgreementTest, LiveSourcesOutvoteAFrozenOneAtOnce) {
+  PriceAgreement agreement({}, 100);
+  ASSERT_EQ(decide_freezable_price(agreement, {100, 100, 100}), 100);
+  EXPECT_EQ(decide_freezable_price(agreement, {110, 110, 100}), 110);
+}
+
+TEST(PriceAgreementTest, AChangeAcrossAnOutageOutvotesNoSource) {
+  PriceAgreement agreement({}, 100);
+  ASSERT_EQ(decide_freezable_price(agreement, {100, 100, 100}), 100);
+  ASSERT_EQ(decide_freezable_price(agreement, {0, 110, 110}), 110);
+  EXPECT_EQ(decide_freezable_price(agreement, {105, 110.1, 105}), std::nullopt);
+  EXPECT_EQ(decide_freezable_price(agreement, {105, 110.2, 105.1}), std::nullopt);
+  EXPECT_EQ(decide_freezable_price(agreement, {105.1, 110.3, 105.1}), 105.1);
+}
+
 TEST(PriceAgreementTest, OneWrongSourceNeverMovesThePriceAwayFromTheRightOnes) {
   std::mt19937_64 random(46);
   const auto draw = [&](double low, double high) { return std::uniform_real_distribution(low, high)(random); };

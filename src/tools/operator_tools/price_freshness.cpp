@@ -62,6 +62,10 @@ std::optional<milliseconds> compute_timestamp_age(const json::value& value) {
 
 }  // namespace
 
+std::string format_revision(const json::value& price, const json::value* time) {
+  return json::serialize(price) + (time != nullptr ? " " + json::serialize(*time) : "");
+}
+
 PriceFreshness::PriceFreshness(launch::Path state_file, const Clock& clock)
     : state_file_(std::move(state_file)), clock_(clock) {
   state_status_ = read_state().and_then([this] { return write_state(); });
@@ -103,8 +107,7 @@ Result<> PriceFreshness::save_changes() {
 Result<> PriceFreshness::check_price(const std::string& key, const json::value& price, const json::value* time,
                                      Duration max_age) {
   if (max_age == 0ms) return {};
-  // The values are compared before rounding, so that a move of less than a tick counts.
-  const std::string text = json::serialize(price) + (time != nullptr ? " " + json::serialize(*time) : "");
+  const std::string text = format_revision(price, time);
   const Instant now = clock_.get_now();
   // Negative unless the timestamp dates the price. One in the future comes from a wrong clock, so it does not, even
   // once that time has come.

@@ -11,6 +11,9 @@
 
 namespace tuvalo::operator_tools {
 
+// A text that changes with `price` and with `time`, which may be null. A move of less than a tick counts.
+std::string format_revision(const boost::json::value& price, const boost::json::value* time);
+
 class PriceFreshness {
  public:
   // A price that `state_file` does not date counts only with a recent timestamp, or once it has changed.
