@@ -71,6 +71,7 @@ struct Effects {
   std::vector<AccountActivity> activities;
   std::vector<StreamGap> stream_gaps;
   protocol::PublicResult public_result;
+  protocol::StateRoots state_roots;  // without `heartbeat_root`, which the Settler computes
   std::optional<protocol::PendingEpoch> pending_epoch;
   std::optional<protocol::EpochInfo> next_epoch;
   bool is_snapshot_height = false;

@@ -27,6 +27,7 @@ BlockResultPtr Settler::settle(const Effects& effects, WorkerPool& pool) {
                       .verdict_hash = effects.block->verdict_hash,
                       .public_hash = compute_hash(effects.public_result)};
   header.output_root = compute_output_root({});
+  if (block.version > last_frozen_version) header.state_roots = effects.state_roots;
   if (effects.block->key) {
     derive_channels(effects, pool);
     const auto settle = block.version <= last_frozen_version ? frozen::settle_accounts : settle_accounts;

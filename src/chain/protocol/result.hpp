@@ -5,6 +5,16 @@
 
 namespace tuvalo::protocol {
 
+// The commitments to the state after a block, from protocol version 4.
+struct StateRoots {
+  Hash heartbeat_root{};  // Merkle root over the block's salted heartbeats
+  Hash markets_hash{};
+  uint64_t withdrawal_count = 0;
+  Hash withdrawal_root{};  // accumulator over the published withdrawals
+  TUVALO_FIELDS(heartbeat_root, markets_hash, withdrawal_count, withdrawal_root)
+  bool operator==(const StateRoots&) const = default;
+};
+
 // Its hash is the result root.
 struct ResultHeader {
   static constexpr std::string_view tag = "tuvalo/result";
@@ -22,8 +32,11 @@ struct ResultHeader {
   Hash public_hash{};  // oracle prices, funding rates, staking and parameter changes
   // The hash of the next EpochInfo, in every result from its announcement to the end of this epoch.
   std::optional<Hash> next_epoch_hash;
-  TUVALO_FIELDS(epoch, height, block_hash, time_ms, previous_root, history_root, order_count, verdict_hash, update_root,
-                output_count, output_root, public_hash, next_epoch_hash)
+  std::optional<StateRoots> state_roots;  // absent in protocol versions 1 to 3
+
+  // The two optional fields share one byte of flags, so a header without `state_roots` has the bytes of version 3.
+  void encode_to(Encoder& encoder) const;
+  void decode_from(Decoder& decoder);
 };
 
 struct ResultStatement {

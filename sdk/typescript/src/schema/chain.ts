@@ -1,19 +1,5 @@
 // The genesis, validator sets and result certificates of docs/protocol.md.
-import {
-  bytes32,
-  bytes64,
-  CodecError,
-  hashed,
-  i64,
-  list,
-  option,
-  string,
-  struct,
-  u8,
-  u16,
-  u32,
-  u64,
-} from "../codec.js";
+import { bytes32, bytes64, CodecError, hashed, i64, list, string, struct, u8, u16, u32, u64 } from "../codec.js";
 import type { Codec, Infer } from "../codec.js";
 import { MarketParameters } from "./trading.js";
 
@@ -75,24 +61,52 @@ export type ValidatorInfo = Infer<typeof ValidatorInfo>;
 export const EpochPublicKeys = struct({ envelopeKey: bytes32, stealthKey: bytes32 });
 export type EpochPublicKeys = Infer<typeof EpochPublicKeys>;
 
-export const ResultHeader = hashed(
-  "tuvalo/result",
-  struct({
-    epoch: u32,
-    height: u64,
-    blockHash: bytes32,
-    timeMs: u64,
-    previousRoot: bytes32,
-    historyRoot: bytes32,
-    orderCount: u32,
-    verdictHash: bytes32,
-    updateRoot: bytes32,
-    outputCount: u32,
-    outputRoot: bytes32,
-    publicHash: bytes32,
-    nextEpochHash: option(bytes32),
-  }),
-);
+/** The commitments to the state after a block, from protocol version 4. */
+const StateRoots = struct({
+  heartbeatRoot: bytes32,
+  marketsHash: bytes32,
+  withdrawalCount: u64,
+  withdrawalRoot: bytes32,
+});
+
+const RequiredResultFields = struct({
+  epoch: u32,
+  height: u64,
+  blockHash: bytes32,
+  timeMs: u64,
+  previousRoot: bytes32,
+  historyRoot: bytes32,
+  orderCount: u32,
+  verdictHash: bytes32,
+  updateRoot: bytes32,
+  outputCount: u32,
+  outputRoot: bytes32,
+  publicHash: bytes32,
+});
+
+export interface OptionalResultFields {
+  readonly nextEpochHash: Uint8Array | undefined;
+  readonly stateRoots?: Infer<typeof StateRoots> | undefined;
+}
+
+const nextEpochFlag = 1;
+const stateRootsFlag = 2;
+
+export const ResultHeader = hashed<Infer<typeof RequiredResultFields> & OptionalResultFields>("tuvalo/result", {
+  read(reader) {
+    const fields = RequiredResultFields.read(reader);
+    const flags = u8.read(reader);
+    if (flags > (nextEpochFlag | stateRootsFlag)) throw new CodecError(`a result header has the flags ${flags}`);
+    const nextEpochHash = flags & nextEpochFlag ? bytes32.read(reader) : undefined;
+    return { ...fields, nextEpochHash, stateRoots: flags & stateRootsFlag ? StateRoots.read(reader) : undefined };
+  },
+  write(writer, header) {
+    RequiredResultFields.write(writer, header);
+    u8.write(writer, (header.nextEpochHash ? nextEpochFlag : 0) | (header.stateRoots ? stateRootsFlag : 0));
+    if (header.nextEpochHash) bytes32.write(writer, header.nextEpochHash);
+    if (header.stateRoots) StateRoots.write(writer, header.stateRoots);
+  },
+});
 export type ResultHeader = Infer<typeof ResultHeader>;
 
 export const ResultStatement = struct({ epoch: u32, height: u64, blockHash: bytes32, resultRoot: bytes32 });
