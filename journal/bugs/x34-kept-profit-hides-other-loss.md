@@ -12,3 +12,5 @@ The liquidation itself still waits for the resumption. A true rise followed by a
 **Test.** `Containment.LossThatAKeptMarkHidFallsOnItsOwnMarket` failed before the change. The tester's script passes.
 
 **Cost.** The other market's winners give back a part of their profit, where a timely liquidation would have closed them earlier.
+
+**Protocol version 4.** The fix above went with the rules for splitting a deficit, and the bug returned. [Kept profit](../decisions/kept-profit.md) now prevents the loss instead of attributing it.

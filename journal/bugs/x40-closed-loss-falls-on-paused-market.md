@@ -17,3 +17,5 @@ A true pause price and a true gap give the chain the same inputs as a wrong kept
 **Tests.** `Deficit.SettlementCorrectsAKeptMarkAsAResumptionDoes`, `LossThatClosedInAPauseIsWrittenOff` and `OlderLossCostsALaterBuyerNothing` failed before the change. The tester's three variants pass.
 
 **Cost.** If the winner has closed during the pause, the fund pays, or bad debt stops withdrawals.
+
+**Protocol version 4.** The fix above went with the rules for splitting a deficit, and the bug returned. [Kept profit](../decisions/kept-profit.md) now prevents the loss instead of attributing it.

@@ -69,8 +69,8 @@ solvency does not depend on it. So closing orders can ignore it ([X48](../bugs/x
   that depends on trades brings X45 back.
 - A group that a report bankrupts meets the book before that block's cancels. Its fills are checked against the report, through held equity.
 - Version 3 wrote off a loss that profit at a wrong paused mark had hidden (X34, X40), so a short in the paused market lost nothing. That was a payment
-  by the fund too. Now that short closes at the long's bankruptcy price on the way back: 200 of its 1,000 USD in the test. Not counting a paused
-  position's profit toward margin was rejected, because any pause would then liquidate hedged accounts whose kept mark is right.
+  by the fund too. That short then closed at the long's bankruptcy price on the way back: 200 of its 1,000 USD in the test.
+  [Kept profit](kept-profit.md) ended that.
 - A gap that crosses the levels of more than about 50,000 positions takes several blocks even if nobody is bankrupt. Matching waits in the markets that moved.
 
 ## Privacy

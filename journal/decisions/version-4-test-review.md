@@ -24,8 +24,7 @@ Unchanged, 13 of the 18 scripts for release 0.5.0's bugs pass, and 107 of the 11
 [X34](../bugs/x34-kept-profit-hides-other-loss.md) and [X40](../bugs/x40-closed-loss-falls-on-paused-market.md) are back, as a known cost of
 [the new rule for marks](mark-moves.md). X34's test was deleted, and X40's three tests now allow the paused market's short to lose 200 of 1,000 USD.
 In X34's unchanged scenario the short falls from 2,000 to 1,580 USD with the mark at its entry price. The fund is empty there, and version 3 charged
-the other market's winner, so the end of the fund's payments does not explain this case. It is now
-`Containment.KnownIssueX34LossThatAKeptMarkHidFallsOnThePausedMarket`, which is expected to fail.
+the other market's winner, so the end of the fund's payments does not explain this case. [Kept profit](kept-profit.md) has since fixed both, and restored the tests.
 
 ## Strictness that was restored
 

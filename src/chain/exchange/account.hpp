@@ -55,13 +55,18 @@ struct Margins {
   Wide initial = 0;
   Wide maintenance = 0;
   Wide held = 0;  // The part of `equity` that backs no withdrawal and no new risk. See compute_held_equity().
+  Wide kept_profit = 0;  // The part of `held` that pays for no loss either. See compute_kept_profit().
 
   Margins operator+(const Margins& other) const {
-    return {equity + other.equity, initial + other.initial, maintenance + other.maintenance, held + other.held};
+    return {equity + other.equity, initial + other.initial, maintenance + other.maintenance, held + other.held,
+            kept_profit + other.kept_profit};
   }
   Margins operator-(const Margins& other) const {
-    return {equity - other.equity, initial - other.initial, maintenance - other.maintenance, held - other.held};
+    return {equity - other.equity, initial - other.initial, maintenance - other.maintenance, held - other.held,
+            kept_profit - other.kept_profit};
   }
+  // What the group can lose before its positions with a fresh mark close. Requires that `equity` is not negative.
+  Wide get_spendable_equity() const { return std::max<Wide>(equity - kept_profit, 0); }
   bool has_initial_margin() const { return equity - held >= initial; }
   bool is_under_water() const { return equity < maintenance; }
   // Below two-thirds of maintenance margin a group is auto-deleveraged.

@@ -1,6 +1,4 @@
 // A paused market, an isolated position, a settlement and unfillable depth move no other money.
-#include <gtest/gtest-spi.h>
-
 #include "exchange/assertions_testing.hpp"
 #include "exchange/limits.hpp"
 
@@ -136,7 +134,7 @@ TEST_F(Containment, KeptMarkIsDistrustedUntilAReportReplacesIt) {
 }
 
 // The mark of `market` ends at the bystander's entry price, and the loss arose in `other_market`.
-TEST_F(Containment, KnownIssueX34LossThatAKeptMarkHidFallsOnThePausedMarket) {
+TEST_F(Containment, LossThatAKeptMarkHidFallsOnItsOwnMarket) {
   const AccountIndex bystander = add_account(to_usd(2'000));
   trade(maker, trader, 70, 100, other_market);
   trade(trader, bystander, 30, 100);
@@ -146,9 +144,8 @@ TEST_F(Containment, KnownIssueX34LossThatAKeptMarkHidFallsOnThePausedMarket) {
   ASSERT_TRUE(exchange.set_market_state(market, MarketState::trading));
   set_price(100);
   advance_block();
-  const Money equity = get_view(bystander).equity;
-  EXPECT_EQ(equity, to_usd(1'580));
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(equity, to_usd(2'000)) << "X34: the bystander paid another market's loss", "X34: ");
+  EXPECT_EQ(get_view(bystander).equity, to_usd(2'000));
+  EXPECT_EQ(exchange.get_bad_debt(), Money(0));
 }
 
 TEST_F(Containment, StaleWrongMarkHidesNoLoss) {

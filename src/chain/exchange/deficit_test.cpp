@@ -11,14 +11,15 @@ using namespace protocol;
 
 class Deficit : public VenueTest {
  public:
-  // The kept mark saves `loser`, who is short `market`, from liquidation.
-  void hide_loss_behind_kept_mark() {
+  // `loser` is short `market`, and has a profit of 800 at the kept mark of `other_market`. Without that profit it is
+  // bankrupt above 114.
+  void hide_loss_behind_kept_mark(int64_t price) {
     trade(winner, loser, 70, 100);
     trade(loser, bystander, 20, 100, other_market);
     set_price(140, other_market);
     ASSERT_TRUE(exchange.set_market_state(other_market, MarketState::paused));
-    for (uint64_t block = 0; block < 2 * recent_period_blocks; ++block, advance_block()) set_price(117);
-    ASSERT_EQ(get_position(loser), -70);
+    for (uint64_t block = 0; block < 2 * recent_period_blocks; ++block, advance_block()) set_price(price);
+    ASSERT_EQ(get_position(loser), price <= 114 ? -70 : 0);
   }
 
   void resume_at_true_price() {
@@ -27,11 +28,8 @@ class Deficit : public VenueTest {
     advance_block();
   }
 
-  // The loser's 1,000 and its profit of 800 at the kept mark paid for a loss of 1,190. So it is bankrupt at 110 on the
-  // way from 140 to 100, and the short closes there.
-  void expect_short_to_pay_only_the_spent_profit() {
-    EXPECT_EQ(get_position(loser, other_market), 0);
-    EXPECT_GE(get_view(bystander).equity, to_usd(800));
+  void expect_short_to_pay_nothing() {
+    EXPECT_GE(get_view(bystander).equity, to_usd(1'000));
     EXPECT_GE(get_view(loser).equity, Money(0));
     EXPECT_EQ(exchange.get_bad_debt(), Money(0));
   }
@@ -128,27 +126,88 @@ TEST_F(Deficit, BankruptWinnerRealizesNoUnpaidProfit) {
 }
 
 TEST_F(Deficit, SettlementCorrectsAKeptMarkAsAResumptionDoes) {
-  hide_loss_behind_kept_mark();
+  hide_loss_behind_kept_mark(117);
   ASSERT_TRUE(exchange.set_market_state(other_market, MarketState::settled, Price(100)));
   advance_block();
-  expect_short_to_pay_only_the_spent_profit();
+  expect_short_to_pay_nothing();
 }
 
-TEST_F(Deficit, LossThatClosedInAPauseIsNoBadDebt) {
-  hide_loss_behind_kept_mark();
+TEST_F(Deficit, LossThatClosedInAPauseCostsThePausedMarketNothing) {
+  hide_loss_behind_kept_mark(110);
   trade(loser, winner, 70, 117);
+  EXPECT_EQ(get_position(loser), -70);
+  EXPECT_EQ(apply(winner, CancelAll{}), "ok");
+  trade(loser, winner, 70, 114);
+  EXPECT_EQ(get_position(loser), 0);
   exchange = decode<Exchange>(encode(exchange)).value();
   resume_at_true_price();
-  expect_short_to_pay_only_the_spent_profit();
+  expect_short_to_pay_nothing();
 }
 
 TEST_F(Deficit, OlderLossCostsALaterBuyerNothing) {
   const AccountIndex buyer = add_account(to_usd(1'000));
-  hide_loss_behind_kept_mark();
-  trade(buyer, winner, 70, 117);
+  hide_loss_behind_kept_mark(113);
+  trade(buyer, winner, 70, 113);
   resume_at_true_price();
   EXPECT_GE(get_view(buyer).equity, to_usd(1'000));
-  expect_short_to_pay_only_the_spent_profit();
+  expect_short_to_pay_nothing();
+}
+
+TEST_F(Deficit, KeptMarkThatHidesALossBacksNoOtherLoss) {
+  set_price(120, other_market);
+  trade(winner, loser, 70, 100);
+  trade(loser, winner, 20, 120, other_market);
+  set_price(100, other_market);
+  trade(winner, bystander, 20, 100, other_market);
+  set_price(120, other_market);
+  ASSERT_TRUE(exchange.set_market_state(other_market, MarketState::paused));
+  advance_block();
+  EXPECT_EQ(get_view(loser).positions.at(0).liquidation_price, Price(108));
+  set_price(117);
+  resume_at_true_price();
+  expect_short_to_pay_nothing();
+}
+
+TEST_F(Deficit, ProfitOfAGradualWrongRiseBacksNoOtherLoss) {
+  trade(winner, loser, 70, 100);
+  trade(loser, bystander, 20, 100, other_market);
+  for (int64_t price = 101; price <= 140; ++price, advance_block()) set_price(price, other_market);
+  ASSERT_TRUE(exchange.set_market_state(other_market, MarketState::paused));
+  set_price(117);
+  resume_at_true_price();
+  expect_short_to_pay_nothing();
+}
+
+TEST_F(Deficit, PauseClosesAHedgeOnlyAtItsNextLossAndAtTheMark) {
+  ASSERT_TRUE(exchange.deposit(bystander, to_usd(10'000)));
+  trade(winner, loser, 40, 100);
+  trade(loser, bystander, 40, 100, other_market);
+  set_prices({140, 140});
+  ASSERT_TRUE(exchange.set_market_state(other_market, MarketState::paused));
+  for (int block = 0; block < 3; ++block, advance_block()) set_price(140);
+  EXPECT_EQ(get_position(loser), -40);
+  EXPECT_EQ(get_view(loser).positions.at(0).liquidation_price, Price(141));
+  set_price(141);
+  EXPECT_EQ(get_position(loser), 0);
+  EXPECT_EQ(get_position(loser, other_market), 40);
+  EXPECT_EQ(get_view(loser).equity, to_usd(1'000));
+}
+
+TEST_F(Deficit, OldProfitAndMarksFromBeforeTheEntryRestrictNothingInAPause) {
+  ASSERT_TRUE(exchange.deposit(bystander, to_usd(10'000)));
+  const AccountIndex late_buyer = add_account(to_usd(1'000));
+  trade(loser, bystander, 20, 100, other_market);
+  for (int day = 0; day < 3; ++day, advance_block(mark_day_ms)) set_prices({100, 140});
+  for (int64_t price = 139; price >= 130; --price) set_prices({100, price});
+  for (int64_t price = 131; price <= 140; ++price) set_prices({100, price});
+  trade(winner, loser, 70, 100);
+  trade(late_buyer, bystander, 60, 140, other_market);
+  trade(winner, late_buyer, 10, 100);
+  ASSERT_TRUE(exchange.set_market_state(other_market, MarketState::paused));
+  set_price(117);
+  advance_block();
+  EXPECT_EQ(get_position(loser), -70);
+  EXPECT_EQ(get_view(late_buyer).positions.at(0).liquidation_price, Price(151));
 }
 
 TEST_F(Deficit, DueStopOfAnIsolatedPositionOutlastsTheCrossLiquidation) {

@@ -56,7 +56,27 @@ bool is_risk_acceptable(const Margins& before, const Margins& after) {
          is_product_at_least(after.equity, before.maintenance, before.equity, after.maintenance);
 }
 
+// A group that had spent its kept profit before the pause can still close a position, at a cost of up to the
+// maintenance margin that this releases.
+bool spends_kept_profit(const Margins& before, const Margins& after) {
+  if (after.kept_profit == 0 || after.equity >= after.kept_profit) return false;
+  return before.equity >= before.kept_profit || before.equity - after.equity > before.maintenance - after.maintenance;
+}
+
 }  // namespace
+
+Wide compute_frozen_gain(const Market& market, const Position& position) {
+  const auto compute_gain = [&](const std::array<MarkRange, 2>& ranges) {
+    Wide gain = 0;
+    for (const MarkRange& range : ranges) {
+      if (range.high == 0) continue;
+      gain = std::max(gain, market.get_notional(market.get_mark() - (position.size > 0 ? range.low : range.high), position.size));
+    }
+    return gain;
+  };
+  return std::max(compute_gain(market.jump_marks),
+                  std::min(compute_gain(market.daily_marks), compute_unrealized_pnl(market, position)));
+}
 
 Margins compute_position_margins(const Market& market, const Position& position) {
   return {
@@ -72,7 +92,8 @@ Margins compute_cross_share(const Market& market, const Position& position) {
     return {0, initial - market.compute_initial_margin(position.get_lots(), position.leverage), 0};
   }
   return {compute_unrealized_pnl(market, position) - compute_unsettled_funding(market, position), initial,
-          market.compute_maintenance_margin(position.get_lots()), compute_held_equity(market, position)};
+          market.compute_maintenance_margin(position.get_lots()), compute_held_equity(market, position),
+          compute_kept_profit(market, position)};
 }
 
 Margins compute_cross_margins(const State& state, const Account& account) {
@@ -88,7 +109,7 @@ int64_t compute_bankruptcy_price(const Market& market, const Position& position,
   const Wide equity =
       group.equity < 0
           ? std::clamp<Wide>(compute_net_profit(market, position), group.equity, 0)
-          : scale_down(group.equity, market.compute_maintenance_margin(position.get_lots()), group.maintenance);
+          : scale_down(group.get_spendable_equity(), market.compute_maintenance_margin(position.get_lots()), group.maintenance);
   const Wide ticks = divide_down(equity, multiply(position.get_lots(), market.parameters.tick_lot_value));
   // The cap keeps a fill's amounts within 64 bits.
   const int64_t highest = clamp_to(
@@ -144,7 +165,8 @@ bool is_fill_allowed(const Market& market, const Ledger& before, const FillOutco
     }
     if (after.cross.held > 0) return after.cross.has_initial_margin();
   }
-  if (!position.is_isolated()) return is_risk_acceptable(before.cross, after.cross);
+  if (!position.is_isolated())
+    return is_risk_acceptable(before.cross, after.cross) && !spends_kept_profit(before.cross, after.cross);
   return is_risk_acceptable(compute_position_margins(market, before.position),
                             compute_position_margins(market, position));
 }

@@ -40,6 +40,15 @@ inline Wide compute_held_equity(const Market& market, const Position& position) 
   return loss + multiply(position.get_lots(), market.lot_value);
 }
 
+// The gain of `position` that a frozen mark shows, and that its correction may take back: the gain since a recent mark
+// that a jump replaced, or the profit since entry as far as it is recent. If it paid for losses in other markets, the
+// other side of this market would pay them after the correction.
+Wide compute_frozen_gain(const Market& market, const Position& position);
+
+inline Wide compute_kept_profit(const Market& market, const Position& position) {
+  return market.keeps_profit ? compute_frozen_gain(market, position) : 0;
+}
+
 inline Wide compute_fee(Wide notional, uint32_t fee_ppm) { return divide_up(notional * fee_ppm, ppm_scale); }
 
 // The position as a margin group of its own, without its open orders.
@@ -73,7 +82,7 @@ inline Margins get_group_margins(const State& state, Account& account, const Pos
                                 : get_cross_margins(state, account);
 }
 
-// The price at which closing `position` uses up its share of the group's equity, rounded in the account's favor.
+// The price at which closing `position` uses up its share of the group's spendable equity, rounded in the account's favor.
 int64_t compute_bankruptcy_price(const Market& market, const Position& position, const Margins& group);
 
 // The maintenance margin of `position` that the final settlement of its market will release.

@@ -16,7 +16,7 @@ int64_t compute_moved_ticks(const Market& market, int64_t step, int64_t step_cou
 // The equity of one margin group along the current move.
 class EquityPath {
  public:
-  EquityPath(const State& state, Wide cash) : state_(state), move_(state.move), start_equity_(cash) {}
+  EquityPath(const State& state, Wide cash) : state_(state), move_(state.move), start_equity_(cash), equity_(cash) {}
 
   void add_position(const Position& position) {
     const Market& market = state_.markets[position.market];
@@ -24,6 +24,8 @@ class EquityPath {
     const Wide funding = compute_exact_funding(market, position) + position.size * market.move_funding;
     start_equity_ += compute_unrealized_pnl(market, position) - divide_up(funding, ppb_scale) -
                      tick_value * compute_moved_ticks(market, move_.step, move_.step_count);
+    equity_ += compute_net_profit(market, position);
+    kept_profit_ += compute_kept_profit(market, position);
     const Wide change = tick_value * market.move_ticks;
     (change < 0 ? loss_ : gain_) += change < 0 ? -change : change;
     // Rounding toward the start only delays a loss, but it can withhold one tick of a gain.
@@ -32,12 +34,13 @@ class EquityPath {
     is_moving_ = is_moving_ || market.is_moving();
   }
 
-  // The step before the first later one at which the equity may be negative. Two lines bound the equity from below:
-  // one counts only the losses, and the other also counts the gains less their rounding.
+  // The step before the first later one at which the spendable equity may be used up. Two lines bound the equity from
+  // below: one counts only the losses, and the other also counts the gains less their rounding.
   std::optional<int64_t> find_closing_step() const {
-    if (start_equity_ >= loss_ || !is_moving_) return std::nullopt;
-    const int64_t step = std::max(move_.step, start_equity_ < 0 ? 0 : find_root(start_equity_, loss_));
-    const Wide equity = start_equity_ - rounding_;
+    const Wide start = start_equity_ - std::clamp<Wide>(equity_, 0, kept_profit_);
+    if (start >= loss_ || !is_moving_) return std::nullopt;
+    const int64_t step = std::max(move_.step, start < 0 ? 0 : find_root(start, loss_));
+    const Wide equity = start - rounding_;
     if (!is_product_at_least(gain_ - loss_, step + 1, -equity, move_.step_count)) return step;
     if (equity + gain_ >= loss_) return std::nullopt;
     return find_root(equity, loss_ - gain_);
@@ -52,6 +55,8 @@ class EquityPath {
   const State& state_;
   const MarkMove& move_;
   Wide start_equity_;  // At the marks of step 0, after the move's funding.
+  Wide equity_;        // At the current marks.
+  Wide kept_profit_ = 0;
   Wide loss_ = 0;
   Wide gain_ = 0;
   Wide rounding_ = 0;

@@ -87,6 +87,7 @@ struct Market {
   BySide<DeleverageRanking> rankings;
   std::array<MarkRange, 2> recent_marks;  // Of the current period, then the previous.
   std::array<MarkRange, 2> daily_marks;   // Of the last two days with a report outside a pause, the later first.
+  std::array<MarkRange, 2> jump_marks;    // Those of `daily_marks` that a jump replaced. See is_jump().
   bool has_kept_mark = false;             // From the end of a pause until the next report.
   int64_t announced_price = 0;            // Of a settlement that waits, or zero.
   int64_t mark = 0;
@@ -100,6 +101,7 @@ struct Market {
   BySide<AccountSet> holders;
   BySide<RankedAccountSet<std::greater<>>> review_index;
   bool holds_notional = false;  // Follows !is_mark_trusted().
+  bool keeps_profit = false;    // Follows is_mark_frozen().
   // While the mark lags, a copy without accounts whose mark is the report. Reads use it, so that they do not show where
   // a move waits.
   std::shared_ptr<const Market> at_report;
@@ -118,6 +120,12 @@ struct Market {
   bool is_paused() const { return status.state == protocol::MarketState::paused; }
   // The mark that a pause kept may be the wrong price that caused it.
   bool is_mark_trusted(uint64_t time_ms) const { return is_fresh(time_ms) && !has_kept_mark; }
+  // Whether a pause keeps the mark from moving.
+  bool is_mark_frozen(uint64_t time_ms) const { return is_paused() || (has_kept_mark && is_mark_stale(time_ms)); }
+  // Whether `price` differs from the last report by more than the lowest maintenance rate.
+  bool is_jump(int64_t price) const {
+    return std::abs(price - get_report()) * bps_scale > get_report() * tiers.front().maintenance_bps;
+  }
   bool is_settled() const { return status.state == protocol::MarketState::settled; }
   // Whether trigger orders fire and funding accrues.
   bool is_active(uint64_t time_ms) const { return is_fresh(time_ms) && !is_settled(); }

@@ -3,6 +3,7 @@
 #include "exchange/bulk_cancel.hpp"
 #include "exchange/collateral.hpp"
 #include "exchange/open_orders.hpp"
+#include "exchange/review.hpp"
 #include "exchange/settlement.hpp"
 #include "util/assert.hpp"
 
@@ -56,10 +57,21 @@ void close_next_pair(State& state, Market& market) {
 
 }  // namespace
 
+void update_mark_trust(State& state, Market& market) {
+  const bool holds_notional = !market.is_mark_trusted(state.time_ms);
+  if (std::exchange(market.holds_notional, holds_notional) != holds_notional) state.invalidate_valuations();
+  const bool keeps_profit = market.is_mark_frozen(state.time_ms);
+  if (std::exchange(market.keeps_profit, keeps_profit) == keeps_profit) return;
+  state.invalidate_valuations();
+  if (keeps_profit) queue_kept_profit_reviews(state, market);
+}
+
 TradingResult report_price(State& state, Market& market, Price price) {
   TUVALO_TRY(check_mark(market, price));
-  if (state.time_ms / mark_day_ms != market.status.oracle_time_ms / mark_day_ms && !market.is_paused())
+  if (state.time_ms / mark_day_ms != market.status.oracle_time_ms / mark_day_ms && !market.is_paused()) {
     market.daily_marks = {MarkRange(), market.daily_marks.front()};
+    market.jump_marks = {MarkRange(), market.jump_marks.front()};
+  }
   market.status.oracle_time_ms = state.time_ms;
   market.has_kept_mark = false;
   if (price != market.status.oracle_price) {
@@ -68,6 +80,7 @@ TradingResult report_price(State& state, Market& market, Price price) {
     } else {
       market.recent_marks.front().add_mark(market.get_report());
       market.daily_marks.front().add_mark(market.get_report());
+      if (market.is_jump(price.value)) market.jump_marks.front().add_mark(market.get_report());
     }
     market.status.oracle_price = price;
     market.derive_values();

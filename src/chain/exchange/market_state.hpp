@@ -22,10 +22,7 @@ using protocol::MarketState;
 [[nodiscard]] TradingResult report_price(State& state, Market& market, Price price);
 
 // Call it when the time, a report or a state may have changed whether the mark of `market` is trusted.
-inline void update_mark_trust(State& state, Market& market) {
-  const bool holds_notional = !market.is_mark_trusted(state.time_ms);
-  if (std::exchange(market.holds_notional, holds_notional) != holds_notional) state.invalidate_valuations();
-}
+void update_mark_trust(State& state, Market& market);
 
 [[nodiscard]] Result<> check_state_change(const Market& market, MarketState market_state, Price settlement_price);
 // Requires that check_state_change() succeeds.

@@ -1,6 +1,7 @@
 #include "exchange/migration.hpp"
 
 #include "exchange/margin.hpp"
+#include "exchange/review.hpp"
 
 namespace tuvalo::exchange {
 
@@ -43,6 +44,9 @@ void complete_migration(State& state) {
     });
     if (is_bankrupt) state.inherited_bankruptcies.push_back(index);
     if (account.liquidation_priority != no_level) state.add_to_review_queue(index);
+  }
+  for (const Market& market : state.markets) {
+    if (market.keeps_profit) queue_kept_profit_reviews(state, market);
   }
 }
 

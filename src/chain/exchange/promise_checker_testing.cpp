@@ -142,7 +142,7 @@ Result<> check_idle_account(const Step& step, AccountIndex account, std::span<co
 
 // Requires that the account's only fills in `step` are its own liquidation. A tick of each position allows for
 // rounding.
-Result<> check_closing(const Step& step, AccountIndex account, MarketId market) {
+Result<> check_closing(const Step& step, AccountIndex account, MarketId market, Money kept_profit) {
   const bool is_isolated = step.before.get_position(account, market).mode == MarginMode::isolated;
   Money equity = get_group(step.before, account, market).equity;
   for (const PositionView& position : step.before.accounts[account].positions) {
@@ -154,7 +154,7 @@ Result<> check_closing(const Step& step, AccountIndex account, MarketId market) 
   const auto is_closed = [&](const FillEvent& fill) { return fill.market == market; };
   const bool was_healthy =
       get_group(step.before, account, market).equity >= get_group(step.before, account, market).maintenance;
-  if (was_healthy && equity >= Money(0) &&
+  if (was_healthy && equity >= (is_isolated ? Money(0) : kept_profit) &&
       std::ranges::any_of(select_events<FillEvent>(step.events, account), is_closed))
     return make_error("a move closed a group that is solvent at the new prices");
   return {};
@@ -175,7 +175,7 @@ Result<> check_liquidation(const Step& step, AccountIndex account, const Positio
 }
 
 // For a step that is no action.
-Result<> check_account(const Step& step, AccountIndex account, std::span<const __int128> charges) {
+Result<> check_account(const Step& step, AccountIndex account, std::span<const __int128> charges, Money kept_profit) {
   std::vector<FillEvent> fills = select_events<FillEvent>(step.events, account);
   if (fills.empty()) TUVALO_TRY(check_idle_account(step, account, charges));
   std::erase_if(fills, [](const FillEvent& fill) { return fill.type == FillType::settlement; });
@@ -183,7 +183,7 @@ Result<> check_account(const Step& step, AccountIndex account, std::span<const _
       std::ranges::count(fills, FillType::liquidation, &FillEvent::type) != std::ssize(fills))
     return {};
   for (const PositionView& position : step.before.accounts[account].positions) {
-    TUVALO_TRY(step.kind == StepKind::prices ? check_closing(step, account, position.market)
+    TUVALO_TRY(step.kind == StepKind::prices ? check_closing(step, account, position.market, kept_profit)
                                              : check_liquidation(step, account, position));
   }
   return {};
@@ -246,6 +246,52 @@ Result<> CoalitionChecker::check_step(const Step& step) {
                     first_payment_.empty() ? "nothing" : first_payment_);
 }
 
+void PauseChecker::record_marks(const Step& step) {
+  for (size_t id = 0; id < markets_.size(); ++id) {
+    const MarketStatus& before = step.before.markets[id].status;
+    const auto& [parameters, after] = step.after.markets[id];
+    History& history = markets_[id];
+    const int64_t ticks = std::abs((after.oracle_price - before.oracle_price).value);
+    if (ticks > 0) history.marks.push_back(before.oracle_price);
+    if (ticks * 10'000 > before.oracle_price.value * parameters.tiers.front().maintenance_margin_bps)
+      history.marks_before_jumps.push_back(before.oracle_price);
+    const bool is_paused = after.state == MarketState::paused;
+    history.awaits_report = is_paused || (history.awaits_report && after.oracle_time_ms == before.oracle_time_ms);
+    history.is_frozen = is_paused || (history.awaits_report && after.is_mark_stale);
+  }
+}
+
+Money PauseChecker::compute_kept_profit(const Observation& state, AccountIndex account) const {
+  Money total;
+  for (const PositionView& position : state.accounts[account].positions) {
+    const History& history = markets_[position.market];
+    if (!history.is_frozen || position.mode == MarginMode::isolated) continue;
+    const auto compute_gain = [&](Price mark) {
+      return Money(compute_value(state.markets[position.market], position.mark_price - mark, position.size.value));
+    };
+    Money kept;
+    for (const Price mark : history.marks) kept = std::max(kept, std::min(compute_gain(mark), position.unrealized_pnl));
+    for (const Price mark : history.marks_before_jumps) kept = std::max(kept, compute_gain(mark));
+    total += kept;
+  }
+  return total;
+}
+
+Result<> PauseChecker::check_step(const Step& step) {
+  record_marks(step);
+  for (AccountIndex account = 0; account < floors_.size(); ++account) {
+    const Money kept_profit = compute_kept_profit(step.before, account);
+    Money& floor = floors_[account];
+    floor = kept_profit == Money(0) ? Money(0) : std::min(floor, step.before.accounts[account].cross_equity - kept_profit);
+    const auto is_order = [](const FillEvent& fill) { return fill.type == FillType::maker || fill.type == FillType::taker; };
+    // An account that spent the profit before the pause may still pay for closing a position.
+    if (floor < Money(0) && std::ranges::any_of(select_events<FillEvent>(step.events, account), is_order)) continue;
+    if (step.after.accounts[account].cross_equity - kept_profit < floor)
+      return make_error("profit at a paused mark paid for a loss in another market");
+  }
+  return {};
+}
+
 // A finished hour is charged at the first fresh mark.
 std::vector<__int128> PromiseChecker::take_charged_funding(const Step& step) {
   std::vector<__int128> charges(due_funding_.size());
@@ -266,12 +312,13 @@ void PromiseChecker::check_step(const Step& step) {
   record_error(check_totals(step.after));
   record_error(check_solvency(step));
   record_error(coalitions_.check_step(step));
+  record_error(pauses_.check_step(step));
   record_error(check_events(step));
   const std::vector<__int128> charges =
       step.kind == StepKind::action ? std::vector<__int128>() : take_charged_funding(step);
   for (AccountIndex account = 0; account < step.after.accounts.size(); ++account) {
     record_error(check_isolation(step, account));
-    if (step.kind != StepKind::action) record_error(check_account(step, account, charges));
+    if (step.kind != StepKind::action) record_error(check_account(step, account, charges, pauses_.compute_kept_profit(step.before, account)));
     if (step.kind == StepKind::block_end) record_error(check_settlements(step.after, step.after.accounts[account]));
   }
 }

@@ -57,10 +57,34 @@ class CoalitionChecker {
   std::string first_payment_;
 };
 
+// The promise of a pause: losses in other markets never use up the gain that its mark shows, so the other side of the
+// paused market does not pay them if that mark is corrected. Requires that all steps lie within two days.
+class PauseChecker {
+ public:
+  explicit PauseChecker(const Observation& start) : markets_(start.markets.size()), floors_(start.accounts.size()) {}
+
+  [[nodiscard]] Result<> check_step(const Step& step);
+  // With the marks that were frozen at the end of the last step.
+  protocol::Money compute_kept_profit(const Observation& state, AccountIndex account) const;
+
+ private:
+  struct History {
+    std::vector<protocol::Price> marks;
+    std::vector<protocol::Price> marks_before_jumps;
+    bool awaits_report = false;
+    bool is_frozen = false;
+  };
+
+  void record_marks(const Step& step);
+
+  std::vector<History> markets_;
+  std::vector<protocol::Money> floors_;  // By account, minus the kept profit that it spent before the pause.
+};
+
 // Checks every promise. It must see each step from `start` on.
 class PromiseChecker {
  public:
-  explicit PromiseChecker(const Observation& start) : coalitions_(start), due_funding_(start.markets.size()) {}
+  explicit PromiseChecker(const Observation& start) : coalitions_(start), pauses_(start), due_funding_(start.markets.size()) {}
 
   void check_step(const Step& step);
   const std::set<std::string>& get_violations() const { return violations_; }
@@ -70,6 +94,7 @@ class PromiseChecker {
   std::vector<__int128> take_charged_funding(const Step& step);
 
   CoalitionChecker coalitions_;
+  PauseChecker pauses_;
   std::vector<__int128> due_funding_;
   std::set<std::string> violations_;
 };

@@ -39,8 +39,8 @@ struct GroupReview {
   // The share of its value that every position can lose within the slack. A short's maintenance margin grows by up to
   // half of its loss, and each position can lose 2 micro-USD more to rounding.
   int64_t compute_safe_move() const {
-    const Wide kept = is_under_water() ? 0 : get_required_margins().maintenance;
-    const Wide slack = std::max<Wide>(margins.equity - kept - 2 * Wide{position_count}, 0);
+    const Wide floor = std::max(is_under_water() ? 0 : get_required_margins().maintenance, margins.kept_profit);
+    const Wide slack = std::max<Wide>(margins.equity - floor - 2 * Wide{position_count}, 0);
     // The cap keeps the levels of well-funded accounts from moving with every fill.
     return slack >= notional ? ratio_scale / 2
                              : clamp_to(divide_down(2 * slack * ratio_scale, 3 * notional), 0, ratio_scale / 2);
@@ -126,6 +126,19 @@ bool discover_accounts(State& state, absl::FunctionRef<int64_t(const Market&, Si
     }
   }
   return true;
+}
+
+void queue_kept_profit_reviews(State& state, const Market& market) {
+  for (const Side side : both_sides) {
+    const AccountSet& holders = market.holders[side];
+    for (AccountIndex index = holders.find_from(0); index != no_index; index = holders.find_from(index + 1)) {
+      const Account& account = state.accounts[index];
+      if (account.open_position_count < 2) continue;
+      const Position& position = *account.positions.find(market.id);
+      if (position.is_isolated() || compute_kept_profit(market, position) == 0) continue;
+      if (!state.add_to_review_queue(index) && state.move.is_active()) state.move.changed_accounts.push_back(index);
+    }
+  }
 }
 
 bool review_accounts(State& state) {

@@ -201,6 +201,7 @@ struct State {
     market.id = static_cast<MarketId>(markets.size());
     market.derive_values();
     market.holds_notional = !market.is_mark_trusted(time_ms);
+    market.keeps_profit = market.is_mark_frozen(time_ms);
     markets.push_back(std::move(market));
     books.add_market();
     trigger_indexes.emplace_back();

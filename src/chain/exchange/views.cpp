@@ -13,25 +13,34 @@ const Market& get_viewed_market(const State& state, MarketId id) {
   return market.at_report ? *market.at_report : market;
 }
 
-// What `position` adds to its group's equity less maintenance margin, at the time when the next mark is applied.
-Wide compute_slack_share(const State& state, const Position& position) {
-  const Market& market = get_viewed_market(state, position.market);
-  const Wide funding =
-      compute_exact_funding(market, position) + position.size * state.markets[position.market].due_funding;
-  return compute_unrealized_pnl(market, position) - divide_up(funding, ppb_scale) -
-         market.compute_maintenance_margin(position.get_lots()) + compute_settled_maintenance(market, position);
-}
+// What a group can lose before it is liquidated, at the time when the next marks are applied.
+struct Slack {
+  Wide equity = 0;
+  Wide maintenance = 0;
+  Wide kept_profit = 0;
 
-// `slack` is the group's equity less its maintenance margin. Maintenance rates never fall from tier to tier, so the
-// margin is the largest of the tiers' linear functions, and the group is under water as soon as it is below any of
-// them.
-Price compute_liquidation_price(const Market& market, const Position& position, Wide slack) {
+  void add_position(const State& state, const Position& position) {
+    const Market& market = get_viewed_market(state, position.market);
+    const Wide funding =
+        compute_exact_funding(market, position) + position.size * state.markets[position.market].due_funding;
+    equity += compute_unrealized_pnl(market, position) - divide_up(funding, ppb_scale);
+    maintenance += market.compute_maintenance_margin(position.get_lots()) - compute_settled_maintenance(market, position);
+    kept_profit += compute_kept_profit(market, position);
+  }
+};
+
+// Maintenance rates never fall from tier to tier, so the margin is the largest of the tiers' linear functions, and the
+// group is under water as soon as it is below any of them. Kept profit is one more such function, with a rate of zero.
+Price compute_liquidation_price(const Market& market, const Position& position, const Slack& slack) {
   if (position.size == 0 || market.is_settled()) return Price(0);
   const int64_t sign = get_sign(position.get_side());
   const Wide tick_value = multiply(position.get_lots(), market.parameters.tick_lot_value);
+  const Wide value = multiply(position.size, market.lot_value);
   const Wide slack_at_zero =
-      slack + market.compute_maintenance_margin(position.get_lots()) - multiply(position.size, market.lot_value);
+      slack.equity - slack.maintenance + market.compute_maintenance_margin(position.get_lots()) - value;
   std::optional<Wide> signed_price;
+  if (slack.kept_profit > 0 && !market.keeps_profit)
+    signed_price = divide_up(value - std::max<Wide>(slack.equity - slack.kept_profit, 0), tick_value) - 1;
   for (const Tier& tier : market.tiers) {
     const Wide last_safe =
         divide_up(-slack_at_zero * bps_scale - tier.deduction, tick_value * (bps_scale - sign * tier.maintenance_bps));
@@ -43,7 +52,7 @@ Price compute_liquidation_price(const Market& market, const Position& position, 
   return Price(clamp_to(price, 1, market.max_price));
 }
 
-protocol::PositionView make_position_view(const Market& market, const Position& position, Wide slack) {
+protocol::PositionView make_position_view(const Market& market, const Position& position, const Slack& slack) {
   return {position.market,
           Size(position.size),
           Money(std::abs(position.cost)),
@@ -79,10 +88,10 @@ Wide compute_balance(const Account& account) {
 protocol::AccountView make_account_summary(const State& state, AccountIndex account) {
   const Account& owner = state.accounts[account];
   Margins cross{.equity = owner.cash};
-  Wide cross_slack = owner.cash;
+  Slack cross_slack{owner.cash};
   for (const Position& position : owner.positions) {
     cross = cross + compute_cross_share(get_viewed_market(state, position.market), position);
-    if (position.size != 0 && !position.is_isolated()) cross_slack += compute_slack_share(state, position);
+    if (position.size != 0 && !position.is_isolated()) cross_slack.add_position(state, position);
   }
   protocol::AccountView view{
       saturate_money(compute_balance(owner)),
@@ -94,8 +103,8 @@ protocol::AccountView make_account_summary(const State& state, AccountIndex acco
       saturate_money(std::max<Wide>(cross.equity - cross.held - cross.initial, 0))};
   for (const Position& position : owner.positions) {
     if (position.is_unused()) continue;
-    const Wide slack =
-        position.is_isolated() ? position.isolated_margin + compute_slack_share(state, position) : cross_slack;
+    Slack slack = position.is_isolated() ? Slack{position.isolated_margin} : cross_slack;
+    if (position.is_isolated()) slack.add_position(state, position);
     view.positions.push_back(make_position_view(get_viewed_market(state, position.market), position, slack));
   }
   return view;

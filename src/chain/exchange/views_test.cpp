@@ -124,6 +124,23 @@ TEST(Figures, LiquidationPriceIsTheFirstMarkThatLiquidates) {
   EXPECT_GT(checked_count, 200);
 }
 
+TEST(Figures, LiquidationPriceOmitsProfitAtAPausedMark) {
+  int changed_count = 0;
+  check_random_accounts([&](RandomAccount& account) {
+    account.set_price(start_price + account.get_position(account.trader) / 2);
+    const AccountView old_view = account.get_view();
+    ASSERT_TRUE(account.exchange.set_market_state(0, MarketState::paused));
+    for (const PositionView& position : account.get_view().positions) {
+      const int64_t price = position.liquidation_price.value;
+      if (position.market == 0 || price == 0) continue;
+      EXPECT_TRUE(account.is_liquidated_at(position, price));
+      EXPECT_FALSE(account.is_liquidated_at(position, price + (position.size.value > 0 ? 1 : -1)));
+      if (position.liquidation_price != old_view.positions.at(position.market).liquidation_price) ++changed_count;
+    }
+  });
+  EXPECT_GT(changed_count, 20);
+}
+
 TEST(Figures, AvailableIsWhatANewOrderMayUse) {
   check_random_accounts([](RandomAccount& account) {
     ASSERT_TRUE(account.exchange.deposit(account.trader, to_usd(account.source.draw(1, 20'000))));

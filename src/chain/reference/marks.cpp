@@ -46,18 +46,38 @@ Refusal Model::set_oracle_price(MarketId market, int64_t price) {
   if (listing.state == MarketState::paused && price != listing.report) return TradingRefusal::market_paused;
   if (const Refusal refusal = check_mark(market, price)) return refusal;
   invalidate_valuations();
-  if (time_ms_ / 86'400'000 > listing.mark_time_ms / 86'400'000 && listing.state != MarketState::paused)
+  if (time_ms_ / 86'400'000 > listing.mark_time_ms / 86'400'000 && listing.state != MarketState::paused) {
     listing.daily_marks[1] = std::exchange(listing.daily_marks[0], {});
+    listing.jump_marks[1] = std::exchange(listing.jump_marks[0], {});
+  }
   if (listing.report == 0) {
     listing.mark = price;
   } else if (price != listing.report) {
     listing.replaced_marks.emplace(height_, listing.report);
     listing.daily_marks[0].insert(listing.report);
+    if (abs(Integer(price - listing.report)) * 10'000 > Integer(listing.report) * listing.parameters.tiers[0].maintenance_margin_bps)
+      listing.jump_marks[0].insert(listing.report);
   }
   listing.awaits_report = false;
   listing.report = price;
   listing.mark_time_ms = time_ms_;
+  update_freeze(market);
   return std::nullopt;
+}
+
+// Review levels assume that all profit can pay for losses, so a freeze queues the accounts in which it no longer can.
+void Model::update_freeze(MarketId market) {
+  Listing& listing = listings_[market];
+  const bool is_frozen = listing.state == MarketState::paused || (listing.awaits_report && !is_fresh(market));
+  if (std::exchange(listing.is_frozen, is_frozen) == is_frozen) return;
+  invalidate_valuations();
+  for (const int sign : {1, -1}) {
+    for (const AccountIndex account : listing.holders[sign]) {
+      if (count_positions(account) < 2 || get_kept_profit(account, market) == 0) continue;
+      add_to_review_queue(account);
+      if (move_.step_count > 0) move_.changed_accounts.insert(account);
+    }
+  }
 }
 
 void Model::expire_recent_marks() {
@@ -79,8 +99,9 @@ bool Model::set_market_state(MarketId market, MarketState state, int64_t price) 
       (state == MarketState::trading && old_state != MarketState::paused))
     listings_[market].announced_price = is_announced ? price : 0;
   if (old_state == MarketState::paused) listings_[market].awaits_report = true;
+  if (state == MarketState::settled) listings_[market].awaits_report = false;
+  update_freeze(market);
   if (state != MarketState::settled) return true;
-  listings_[market].awaits_report = false;
   listings_[market].premium_integral = listings_[market].measured_ms = 0;
   has_settled_market_ = true;
   return true;
@@ -97,6 +118,7 @@ void Model::update_market(MarketId market, const MarketParameters& parameters) {
   }
   listing.parameters = parameters;
   invalidate_valuations();
+  update_freeze(market);
 }
 
 // Cancels one order or trades one pair. Returns false if neither is left.

@@ -20,6 +20,7 @@ void Model::begin_block(uint64_t height, uint64_t time_ms, const RiskWork& work)
   bulk_cancels_left_ = 8'192;
   invalidate_valuations();
   erase_empty_holdings();
+  for (size_t market = 0; market < listings_.size(); ++market) update_freeze(market);
   expire_recent_marks();
   expire_rankings();
   expire_blocked_ids();

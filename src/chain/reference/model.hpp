@@ -154,6 +154,7 @@ class Model {
   int64_t get_band_limit(MarketId market, int sign) const;
   Refusal check_mark(MarketId market, int64_t price) const;
   void expire_recent_marks();
+  void update_freeze(MarketId market);
   bool is_trusted(MarketId market) const { return is_fresh(market) && !listings_[market].awaits_report; }
   bool has_final_mark(MarketId market) const;
   int64_t get_lag_tolerance(MarketId market) const;
@@ -200,6 +201,8 @@ class Model {
 
   // withdrawals.cpp
   Integer get_held_equity(AccountIndex account, MarketId market) const;
+  Integer get_kept_profit(AccountIndex account, MarketId market) const;
+  Integer get_spendable_equity(AccountIndex account, Group group) const;
   Integer get_usable_equity(AccountIndex account, Group group) const;
   TradingRefusal get_held_refusal(AccountIndex account) const;
   std::pair<Integer, TradingRefusal> get_free_equity(AccountIndex account, Group group) const;

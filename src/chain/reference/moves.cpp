@@ -12,9 +12,10 @@ int64_t Model::get_mark_at_step(MarketId market, int64_t step) const {
   return listing.move_start + static_cast<int64_t>(Integer(listing.move_ticks) * step / move_.step_count);
 }
 
-// The step before the first later one at which both lower bounds of the group's equity are negative.
+// The step before the first later one at which both lower bounds of the group's spendable equity are negative.
 std::optional<int64_t> Model::find_closing_step(AccountIndex account, Group group) const {
   Integer start = group ? get_holding(account, *group).margin : traders_[account].cash;
+  start -= get_equity(account, group) - get_spendable_equity(account, group);
   Integer loss;
   Integer gain;
   Integer rounding;

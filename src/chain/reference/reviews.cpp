@@ -50,8 +50,9 @@ void Model::set_levels(AccountIndex account, Group group, const std::vector<Mark
   Integer notional;
   for (const MarketId market : markets) notional += get_notional(account, market);
   const bool is_low = is_under_water(account, group);
-  const Integer slack = std::max<Integer>(
-      get_equity(account, group) - (is_low ? 0 : get_required_equity(account, group)) - 2 * std::ssize(markets), 0);
+  const Integer surplus = get_equity(account, group) - (is_low ? 0 : get_required_equity(account, group));
+  const Integer slack =
+      std::max<Integer>(std::min(surplus, get_spendable_equity(account, group)) - 2 * std::ssize(markets), 0);
   const Integer share = std::min(2 * slack * raise_two(20) / (3 * notional), raise_two(19));
   for (const MarketId market : markets) {
     const int sign = get_holding(account, market).size.sign();

@@ -25,7 +25,8 @@ using Group = std::optional<MarketId>;
 // A fault planted on purpose, to show that the comparison would notice one.
 TUVALO_NAMED_ENUM(Bug, none, newest_order_first, larger_modify_keeps_priority, fee_rounds_down, no_instant_loss,
                   no_maker_margin_check, no_reduce_only_cap, no_tier_deduction, funding_charges_halts,
-                  best_account_liquidated_first, closes_one_step_late, deleverage_at_mark, no_id_blocking)
+                  best_account_liquidated_first, closes_one_step_late, deleverage_at_mark, no_id_blocking,
+ kept_profit_pays_losses)
 
 struct AccountEvent {
   AccountIndex account = 0;
@@ -58,12 +59,12 @@ struct Holding {
 
 // What one holding adds to its account, or the sum over an account's holdings.
 struct Valuation {
-  Integer profit, initial, maintenance, held;  // Of the cross group.
+  Integer profit, initial, maintenance, held, kept_profit;  // Of the cross group.
   Integer isolated_margin, isolated_collateral;
   int64_t position_count = 0;
 
   void add_valuation(const Valuation& other, int sign) {
-    for (const auto field : {&Valuation::profit, &Valuation::initial, &Valuation::maintenance, &Valuation::held,
+    for (const auto field : {&Valuation::profit, &Valuation::initial, &Valuation::maintenance, &Valuation::held, &Valuation::kept_profit,
                              &Valuation::isolated_margin, &Valuation::isolated_collateral})
       this->*field += sign * (other.*field);
     position_count += sign * other.position_count;
@@ -172,10 +173,11 @@ struct Listing {
   uint64_t mark_time_ms = 0;
   protocol::MarketState state = protocol::MarketState::trading;
   std::multimap<uint64_t, int64_t> replaced_marks;  // By the height that replaced them.
-  std::array<std::set<int64_t>, 2> daily_marks;
+  std::array<std::set<int64_t>, 2> daily_marks, jump_marks;
   Integer funding_index, due_funding, move_funding, funding_drift;
   Integer premium_integral, measured_ms;  // Of the current hour.
   bool awaits_report = false;             // Since the end of a pause.
+  bool is_frozen = false;                 // A pause keeps the mark from moving.
   int64_t announced_price = 0;
   BySign<std::set<std::pair<int64_t, AccountIndex>, std::greater<>>> levels;
   BySign<Ranking> rankings;

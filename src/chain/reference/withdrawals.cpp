@@ -18,6 +18,29 @@ Integer Model::get_held_equity(AccountIndex account, MarketId market) const {
   return loss + get_notional(account, market);
 }
 
+// What the position would lose if a frozen mark returned to one that a jump replaced, or to any recent one that is no
+// worse than its entry price.
+Integer Model::get_kept_profit(AccountIndex account, MarketId market) const {
+  const Listing& listing = listings_[market];
+  const Holding& holding = get_holding(account, market);
+  if (!listing.is_frozen || holding.is_isolated || bug_ == Bug::kept_profit_pays_losses) return 0;
+  const auto get_gain = [&](const std::set<int64_t>& marks) -> Integer {
+    if (marks.empty()) return 0;
+    return get_value(market, listing.mark - (holding.size > 0 ? *marks.begin() : *marks.rbegin()), holding.size);
+  };
+  const Integer profit = get_profit(account, market) + get_owed_funding(account, market);
+  Integer kept;
+  for (const size_t day : {0, 1})
+    kept = std::max({kept, get_gain(listing.jump_marks[day]), std::min(profit, get_gain(listing.daily_marks[day]))});
+  return kept;
+}
+
+// What the group can lose before its positions with a fresh mark close.
+Integer Model::get_spendable_equity(AccountIndex account, Group group) const {
+  const Integer equity = get_equity(account, group);
+  return group ? equity : equity - std::clamp<Integer>(equity, 0, get_valuation(account).kept_profit);
+}
+
 Integer Model::get_usable_equity(AccountIndex account, Group group) const {
   return get_equity(account, group) - (group ? get_held_equity(account, *group) : get_valuation(account).held);
 }

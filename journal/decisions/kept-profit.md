@@ -1,0 +1,44 @@
+# Profit at a paused mark pays for no other loss
+
+## The problem
+
+[X34](../bugs/x34-kept-profit-hides-other-loss.md) and [X40](../bugs/x40-closed-loss-falls-on-paused-market.md) returned with [the new rule for marks](mark-moves.md). Profit at a wrong, paused mark
+paid for a loss in another market. The correction then bankrupted the account on its way, and the paused market's short lost 420 of 2,000 USD at its entry price.
+
+Version 3 attributed the deficit afterwards, and the fund paid what was left. In version 4 the fund pays nothing, and the other market's winner may have closed and withdrawn.
+So nobody is left to pay afterwards. The only remedy is to close the losing position before it uses the doubtful profit. A right and a wrong kept mark give the chain the same inputs, so
+every such rule closes some positions that would have survived. The options differ in how many. They were weighed by reasoning.
+
+## Options
+
+| Which gain is doubtful | Why not |
+|---|---|
+| All profit since entry | It doubts profit that is months old, and misses a wrong mark that only hides a loss |
+| The gain since the worst mark of two days, as for withdrawals | It doubts a gain that a later buyer never had. A range of 8% would close the other positions of most leveraged holders in any pause |
+| The gain since a jump | It misses a price that was pushed up in small steps |
+| **The larger of the gain since a jump, and the profit since entry within the range of two days** | Chosen |
+
+| When the other positions close | Why not |
+|---|---|
+| When E - K falls below their maintenance margin | The pause itself would liquidate, with a fee, accounts that have their margin |
+| Never, if E < K when the pause begins | A loss that began before the vote would grow without limit |
+| **Before a step takes E below K, or lowers an E that is already below K** | Chosen. It is the latest moment that keeps the promise |
+
+K is a floor under the existing rule that no equity is negative. It enters the closing step, the review levels, the bankruptcy price, the check of a fill and the
+liquidation price that is shown. The fund still pays nothing. A stale mark without a pause has no K: nobody has declared it wrong, and a feed that fails for ten seconds would close hedges.
+
+## Cost
+
+- An account whose hedge has gained more than its whole equity in two days loses the other leg at the next loss in a pause. It closes at the mark or better and keeps its equity.
+- A pause visits each holder of its market once, as a change of tiers does.
+
+## What remains
+
+- Profit that was spent before the pause, at marks that the chain trusted, is gone. Such an account can also spend the maintenance margin of its other positions on closing them, or it could not pay a fee.
+- A wrong price that arrives without a jump and hides a loss since entry is covered only down to the entry price.
+- The move that corrects the mark also moves the other marks, so that one block's losses elsewhere count as in any gap.
+
+## Checks
+
+X34's test expects 2,000 USD again, and X40's three tests 1,000. Their set-up had asserted that the loser survives at 117, which is the bug. The two that trade during the pause now do so
+at 110 to 114, and one also shows that a close at 117 is refused. `PauseChecker` checks the floor after every step of the random scenarios, from the views alone.
