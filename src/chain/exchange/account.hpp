@@ -54,7 +54,7 @@ struct Margins {
   Wide equity = 0;
   Wide initial = 0;
   Wide maintenance = 0;
-  Wide held = 0;  // The part of `equity` that backs no withdrawal and no new risk. See compute_held_equity().
+  Wide held = 0;         // The part of `equity` that backs no withdrawal and no new risk. See compute_held_equity().
   Wide kept_profit = 0;  // The part of `held` that pays for no loss either. See compute_kept_profit().
 
   Margins operator+(const Margins& other) const {

@@ -70,7 +70,8 @@ Wide compute_frozen_gain(const Market& market, const Position& position) {
     Wide gain = 0;
     for (const MarkRange& range : ranges) {
       if (range.high == 0) continue;
-      gain = std::max(gain, market.get_notional(market.get_mark() - (position.size > 0 ? range.low : range.high), position.size));
+      gain = std::max(
+          gain, market.get_notional(market.get_mark() - (position.size > 0 ? range.low : range.high), position.size));
     }
     return gain;
   };
@@ -106,10 +107,10 @@ Margins compute_cross_margins(const State& state, const Account& account) {
 
 int64_t compute_bankruptcy_price(const Market& market, const Position& position, const Margins& group) {
   // The deficit of an inherited bankruptcy falls on each position up to its loss since entry.
-  const Wide equity =
-      group.equity < 0
-          ? std::clamp<Wide>(compute_net_profit(market, position), group.equity, 0)
-          : scale_down(group.get_spendable_equity(), market.compute_maintenance_margin(position.get_lots()), group.maintenance);
+  const Wide equity = group.equity < 0
+                          ? std::clamp<Wide>(compute_net_profit(market, position), group.equity, 0)
+                          : scale_down(group.get_spendable_equity(),
+                                       market.compute_maintenance_margin(position.get_lots()), group.maintenance);
   const Wide ticks = divide_down(equity, multiply(position.get_lots(), market.parameters.tick_lot_value));
   // The cap keeps a fill's amounts within 64 bits.
   const int64_t highest = clamp_to(

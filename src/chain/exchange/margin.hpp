@@ -82,7 +82,8 @@ inline Margins get_group_margins(const State& state, Account& account, const Pos
                                 : get_cross_margins(state, account);
 }
 
-// The price at which closing `position` uses up its share of the group's spendable equity, rounded in the account's favor.
+// The price at which closing `position` uses up its share of the group's spendable equity, rounded in the account's
+// favor.
 int64_t compute_bankruptcy_price(const Market& market, const Position& position, const Margins& group);
 
 // The maintenance margin of `position` that the final settlement of its market will release.

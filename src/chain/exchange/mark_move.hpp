@@ -3,7 +3,8 @@
 //
 // All marks move together on a straight line, in steps of at most one tick. A group that one of those steps might take
 // below zero is closed at the step before it. Steps at which nothing closes are skipped, so a move normally costs one
-// change of each mark. Profit at a mark that a pause has frozen pays for no step. docs/trading-rules.md, "How marks move", has the rule.
+// change of each mark. Profit at a mark that a pause has frozen pays for no step. docs/trading-rules.md, "How marks
+// move", has the rule.
 #pragma once
 
 #include "exchange/state.hpp"

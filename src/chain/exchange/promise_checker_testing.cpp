@@ -282,8 +282,11 @@ Result<> PauseChecker::check_step(const Step& step) {
   for (AccountIndex account = 0; account < floors_.size(); ++account) {
     const Money kept_profit = compute_kept_profit(step.before, account);
     Money& floor = floors_[account];
-    floor = kept_profit == Money(0) ? Money(0) : std::min(floor, step.before.accounts[account].cross_equity - kept_profit);
-    const auto is_order = [](const FillEvent& fill) { return fill.type == FillType::maker || fill.type == FillType::taker; };
+    floor =
+        kept_profit == Money(0) ? Money(0) : std::min(floor, step.before.accounts[account].cross_equity - kept_profit);
+    const auto is_order = [](const FillEvent& fill) {
+      return fill.type == FillType::maker || fill.type == FillType::taker;
+    };
     // An account that spent the profit before the pause may still pay for closing a position.
     if (floor < Money(0) && std::ranges::any_of(select_events<FillEvent>(step.events, account), is_order)) continue;
     if (step.after.accounts[account].cross_equity - kept_profit < floor)
@@ -318,7 +321,8 @@ void PromiseChecker::check_step(const Step& step) {
       step.kind == StepKind::action ? std::vector<__int128>() : take_charged_funding(step);
   for (AccountIndex account = 0; account < step.after.accounts.size(); ++account) {
     record_error(check_isolation(step, account));
-    if (step.kind != StepKind::action) record_error(check_account(step, account, charges, pauses_.compute_kept_profit(step.before, account)));
+    if (step.kind != StepKind::action)
+      record_error(check_account(step, account, charges, pauses_.compute_kept_profit(step.before, account)));
     if (step.kind == StepKind::block_end) record_error(check_settlements(step.after, step.after.accounts[account]));
   }
 }

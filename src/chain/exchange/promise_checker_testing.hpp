@@ -84,7 +84,8 @@ class PauseChecker {
 // Checks every promise. It must see each step from `start` on.
 class PromiseChecker {
  public:
-  explicit PromiseChecker(const Observation& start) : coalitions_(start), pauses_(start), due_funding_(start.markets.size()) {}
+  explicit PromiseChecker(const Observation& start)
+      : coalitions_(start), pauses_(start), due_funding_(start.markets.size()) {}
 
   void check_step(const Step& step);
   const std::set<std::string>& get_violations() const { return violations_; }

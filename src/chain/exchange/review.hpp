@@ -1,9 +1,10 @@
 // Finds the accounts at risk without scanning the others.
 //
 // A group's slack is its equity above maintenance margin, or all of its equity if it is under water, and never
-// includes kept profit. That slack is divided among its positions in proportion to notional, which gives each position a review level in its market's
-// index. While no market has fallen to such a level, a healthy group stays healthy and no equity is negative. So a new
-// mark costs only the accounts whose level it crosses. Every account has safe levels or is in the review queue.
+// includes kept profit. That slack is divided among its positions in proportion to notional, which gives each position
+// a review level in its market's index. While no market has fallen to such a level, a healthy group stays healthy and
+// no equity is negative. So a new mark costs only the accounts whose level it crosses. Every account has safe levels or
+// is in the review queue.
 #pragma once
 
 #include <absl/functional/function_ref.h>

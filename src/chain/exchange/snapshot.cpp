@@ -33,7 +33,8 @@ void encode_market(Encoder& encoder, const Market& market) {
     encoder.write(ranking);
   }
   encoder.write(market.status.state, market.recent_marks, market.daily_marks, market.has_kept_mark,
-                market.announced_price, market.mark, market.due_funding, market.move_ticks, market.move_funding, market.jump_marks);
+                market.announced_price, market.mark, market.due_funding, market.move_ticks, market.move_funding,
+                market.jump_marks);
 }
 
 // Calls `visit(account, position, list)` for each list of open orders whose order must be encoded.
@@ -192,7 +193,8 @@ class StateDecoder {
     } else {
       for (DeleverageRanking& ranking : market.rankings.values) decode_ranking(ranking);
       decoder_.read(market.status.state, market.recent_marks, market.daily_marks, market.has_kept_mark,
-                    market.announced_price, market.mark, market.due_funding, market.move_ticks, market.move_funding, market.jump_marks);
+                    market.announced_price, market.mark, market.due_funding, market.move_ticks, market.move_funding,
+                    market.jump_marks);
     }
     for (const auto& ranges : {market.recent_marks, market.daily_marks, market.jump_marks}) {
       for (const MarkRange& range : ranges) check(range.low > 0 && range.high >= 0, "a recent mark is negative");

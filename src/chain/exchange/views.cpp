@@ -24,7 +24,8 @@ struct Slack {
     const Wide funding =
         compute_exact_funding(market, position) + position.size * state.markets[position.market].due_funding;
     equity += compute_unrealized_pnl(market, position) - divide_up(funding, ppb_scale);
-    maintenance += market.compute_maintenance_margin(position.get_lots()) - compute_settled_maintenance(market, position);
+    maintenance +=
+        market.compute_maintenance_margin(position.get_lots()) - compute_settled_maintenance(market, position);
     kept_profit += compute_kept_profit(market, position);
   }
 };

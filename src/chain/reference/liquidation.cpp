@@ -28,8 +28,9 @@ int64_t Model::get_bankruptcy_price(AccountIndex account, MarketId market) const
   const Group group = get_group(account, market);
   const Integer& size = get_holding(account, market).size;
   const int64_t mark = listings_[market].mark;
-  const Integer distance = round_down(mark * get_position_maintenance(account, market) * get_spendable_equity(account, group),
-                                      get_notional(account, market) * get_required_equity(account, group));
+  const Integer distance =
+      round_down(mark * get_position_maintenance(account, market) * get_spendable_equity(account, group),
+                 get_notional(account, market) * get_required_equity(account, group));
   const Integer highest =
       std::min(raise_two(46) / get_value(market, 1, 1), raise_two(62) / get_value(market, 1, abs(size)));
   return static_cast<int64_t>(std::clamp<Integer>(mark - size.sign() * distance, 1, highest));

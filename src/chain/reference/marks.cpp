@@ -55,7 +55,8 @@ Refusal Model::set_oracle_price(MarketId market, int64_t price) {
   } else if (price != listing.report) {
     listing.replaced_marks.emplace(height_, listing.report);
     listing.daily_marks[0].insert(listing.report);
-    if (abs(Integer(price - listing.report)) * 10'000 > Integer(listing.report) * listing.parameters.tiers[0].maintenance_margin_bps)
+    if (abs(Integer(price - listing.report)) * 10'000 >
+        Integer(listing.report) * listing.parameters.tiers[0].maintenance_margin_bps)
       listing.jump_marks[0].insert(listing.report);
   }
   listing.awaits_report = false;

@@ -26,7 +26,7 @@ using Group = std::optional<MarketId>;
 TUVALO_NAMED_ENUM(Bug, none, newest_order_first, larger_modify_keeps_priority, fee_rounds_down, no_instant_loss,
                   no_maker_margin_check, no_reduce_only_cap, no_tier_deduction, funding_charges_halts,
                   best_account_liquidated_first, closes_one_step_late, deleverage_at_mark, no_id_blocking,
- kept_profit_pays_losses)
+                  kept_profit_pays_losses)
 
 struct AccountEvent {
   AccountIndex account = 0;
@@ -64,8 +64,8 @@ struct Valuation {
   int64_t position_count = 0;
 
   void add_valuation(const Valuation& other, int sign) {
-    for (const auto field : {&Valuation::profit, &Valuation::initial, &Valuation::maintenance, &Valuation::held, &Valuation::kept_profit,
-                             &Valuation::isolated_margin, &Valuation::isolated_collateral})
+    for (const auto field : {&Valuation::profit, &Valuation::initial, &Valuation::maintenance, &Valuation::held,
+                             &Valuation::kept_profit, &Valuation::isolated_margin, &Valuation::isolated_collateral})
       this->*field += sign * (other.*field);
     position_count += sign * other.position_count;
   }
