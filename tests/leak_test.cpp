@@ -160,7 +160,7 @@ class LeakTest : public testing::Test {
       markers.add_number("amount", amount.value, exchange::format_money(amount));
     }
     for (int64_t offset = 0; offset < 3; ++offset) markers.add_number("client order id", first_order_id + offset);
-    markers.add_bytes("destination", destination);
+    markers.add_bytes("destination", protocol::get_evm_address(destination));
     for (const uint32_t trader : {0, 1}) {
       const crypto::TraderKeys keys = devnet.derive_trader_keys(trader);
       markers.add_bytes("account", keys.get_account_id());
@@ -277,7 +277,7 @@ class LeakTest : public testing::Test {
         {"history", "--viewer-key-file", key_path, "--url", devnet.nodes.back().http_url, "--format", format});
   }
 
-  const protocol::ExternalAddress destination = crypto::hash_encoded("test/destination", 0);
+  const protocol::ExternalAddress destination = protocol::make_external_address(protocol::get_evm_address(crypto::hash_encoded("test/destination", 0)));
   const TemporaryDirectory trace_directory;
   RecordingVerifier verifier;
   const Cluster cluster{write_trace(trace_directory), "create"};

@@ -59,7 +59,7 @@ TEST(OutsideInputsTest, ATradersWithdrawalIsProvenFromAnObserver) {
   wait_for_staking(cluster, [](const auto& view) { return view.epoch.epoch >= Epoch(2); });
   WithdrawalListener listener;
   const auto trader = cluster.connect_trader(0, &listener);
-  const Withdraw withdraw{Money(7'500'000), {1, 2, 3}};
+  const Withdraw withdraw{Money(7'500'000), make_external_address({1, 2, 3})};
   const auto outcome =
       require_value(trader->submit(withdraw, max_expiry_blocks).wait_until_final(default_timeout)).outcome.value();
   ASSERT_FALSE(outcome.refusal);

@@ -3,7 +3,7 @@ import { setImmediate } from "node:timers/promises";
 
 import { Trader } from "@tuvalo/sdk";
 
-export const withdrawalDestination = new Uint8Array(32).fill(7);
+export const withdrawalDestination = new Uint8Array(32).fill(7, 12);
 const timeoutMs = 120_000;
 
 export class SdkDriver {

@@ -24,7 +24,7 @@ test("no SDK or terminal order executes again after the chain has forgotten its 
   const trader = await connectTrader(context, devnet.devnet, await readKeys(devnet.devnet, 0));
   // Less collateral backs fewer ids.
   const amount = (await trader.readAccount()).withdrawable - 500_000_000n;
-  const destination = new Uint8Array(32).fill(1);
+  const destination = new Uint8Array(32).fill(1, 12);
   await submitUntilSaved(() => trader.submitOperation({ kind: "withdraw", amount, destination }));
   const order = await makeOrder(trader, "buy", { timeInForce: "ioc" });
   const sendOrder = (clientOrderId) => trader.placeOrder({ ...order, clientOrderId }, { expiryBlocks });

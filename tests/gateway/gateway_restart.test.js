@@ -136,7 +136,7 @@ async function retryAfterTheChainForgotTheId() {
   const other = await connectTrader({ after() {} }, devnet.devnet, await readKeys(devnet.devnet, 2));
   // Less collateral backs fewer ids.
   const amount = (await other.readAccount()).withdrawable - 500_000_000n;
-  const destination = new Uint8Array(32).fill(1);
+  const destination = new Uint8Array(32).fill(1, 12);
   await submitUntilSaved(() => other.submitOperation({ kind: "withdraw", amount, destination }));
   const order = await makeOrder(other, "buy", { timeInForce: "ioc" });
   let clientOrderId = 2n ** 62n;

@@ -87,7 +87,7 @@ function submitAction(trader) {
     { kind: "setDeadManSwitch", market, timeoutMs: drawElement(0, 1_000, 5_000) },
     { kind: "setLeverage", market, leverage: drawElement(10, 20, 20, 50) },
     { kind: "transferIsolatedMargin", market, amount: drawElement(-50_000_000n, 50_000_000n) },
-    { kind: "withdraw", amount: 20_000_000n, destination: new Uint8Array(32).fill(drawInteger(2)) },
+    { kind: "withdraw", amount: 20_000_000n, destination: new Uint8Array(32).fill(drawInteger(2), 12) },
   );
   drawElement(
     ...Array(5).fill(placeLimit),

@@ -183,7 +183,7 @@ test("a new phrase registers, is funded, lends a trade-only key, revokes it and 
   const order = await makeOrder(bot, "buy", { timeInForce: "ioc" });
   assert.equal((await placeOrder(bot, order)).refusal, undefined);
   assert.equal((await placeOrder(bot, order)).refusal, "duplicate_client_order_id");
-  const withdrawal = { kind: "withdraw", amount: 100_000_000n, destination: new Uint8Array(32).fill(7) };
+  const withdrawal = { kind: "withdraw", amount: 100_000_000n, destination: new Uint8Array(32).fill(7, 12) };
   assert.equal((await submitOperation(bot, withdrawal)).refusal, "trade_only_key");
 
   await submitOperation(owner, { kind: "revokeKey", key });

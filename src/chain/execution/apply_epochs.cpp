@@ -35,7 +35,9 @@ void start_epoch(StateData& state, const Block& block, Effects& effects) {
   TUVALO_ASSERT(committee);
   const CommitteePtr previous = std::exchange(state.committee, *committee);
   StakingContext starting = make_context(state, block.height, effects);
-  state.operators.staking.start_epoch(*previous, starting);
+  // The frozen rules announce the first epoch of version 4, so only here does its set enter.
+  state.bridge.add_set(block.epoch, state.operators.staking.make_bridge_set(state.committee->get_validators()));
+  state.operators.staking.start_epoch(*previous, state.bridge, starting);
   state.oracle.remove_non_members(*state.committee);
   state.deposits.remove_non_members(*state.committee);
 }
@@ -143,8 +145,14 @@ void begin_block(StateData& state, Effects& effects) {
 void end_block(StateData& state, Effects& effects) {
   const Height height = state.cursor.height;
   PublicResult& result = effects.public_result;
-  if (get_withdrawal_publication_height(height) == height)
-    result.withdrawal_hashes = state.operators.withdrawals.take_hashes();
+  if (get_withdrawal_publication_height(height) == height) {
+    WithdrawalQueue& queue = state.operators.withdrawals;
+    result.withdrawal_hashes = queue.take_hashes();
+    state.bridge.append_withdrawals(queue.take_authorizations());
+    queue.is_closed = state.bridge.is_full();
+  }
+  effects.withdrawal_count = state.bridge.get_withdrawal_tree().get_leaf_count();
+  effects.withdrawal_root = state.bridge.get_withdrawal_tree().get_root();
 
   StakingContext context = make_context(state, height, effects);
   state.operators.staking.count_presence(context);

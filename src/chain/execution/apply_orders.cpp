@@ -246,7 +246,7 @@ class OrderApplier final : public ActionExecutor {
 
   ActionResult withdraw(AccountIndex index, const Withdraw& request) {
     if (request.amount < min_withdrawal) return tl::unexpected(ActionRefusal::below_min_withdrawal);
-    if (request.destination == ExternalAddress{}) {
+    if (!is_payable(request.destination)) {
       return tl::unexpected(ActionRefusal::invalid_destination);
     }
     WithdrawalQueue& queue = state_.operators.withdrawals;

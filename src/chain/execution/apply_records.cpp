@@ -27,6 +27,7 @@ class RecordApplier {
                    [&](const KeyAnnouncement& announcement) { apply_announcement(announcement); },
                    [&](const Evidence& evidence) { apply_evidence(evidence); },
                    [&](const VersionReport& report) { apply_version_report(signer, report); },
+                   [&](const BridgeReport& report) { apply_bridge_report(signer, report); },
                    [&](const OperatorRequest& request) {
                      std::ignore = apply_request(state_.operators, signer, request, state_.exchange, context_);
                    }},
@@ -56,6 +57,7 @@ class RecordApplier {
     if (!member || !state_.deposits.advance_sequence(signer, sequence)) return;
     for (const Deposit& deposit : deposits) {
       if (!state_.deposits.add_attestation(context_.committee, *member, deposit)) continue;
+      state_.bridge.add_inflow(deposit.amount.value);
       switch (deposit.target) {
         case DepositTarget::account:
           account_deposits_.push_back(deposit);
@@ -75,6 +77,12 @@ class RecordApplier {
     if (member) state_.operators.upgrades.add_report(*member, report, context_.height);
   }
 
+  void apply_bridge_report(const PublicKey& signer, const BridgeReport& report) {
+    const auto member = find_member(context_.committee, signer);
+    if (member && state_.bridge.check_report(*member, report, context_.height))
+      state_.bridge.add_report(context_.committee, *member, report);
+  }
+
   void apply_announcement(const KeyAnnouncement& announcement) {
     std::optional<PendingEpoch>& pending = state_.pending_epoch;
     if (!pending || announcement.statement.pending_hash != compute_hash(*pending)) return;
@@ -89,6 +97,8 @@ class RecordApplier {
     const ProtocolVersion version =
         state_.operators.upgrades.choose_next_version(context_.committee, pending->validators);
     state_.next_epoch = EpochInfo{pending->epoch, std::move(pending->validators), announcement.statement.keys, version};
+    // A validator that leaves must see the next set, because the contract needs its signature on the handover.
+    state_.bridge.add_set(pending->epoch, state_.operators.staking.make_bridge_set(state_.next_epoch->validators));
     pending.reset();
   }
 

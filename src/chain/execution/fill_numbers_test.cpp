@@ -21,7 +21,7 @@ std::vector<uint64_t> list_first_fill_numbers(ProtocolVersion version) {
     chain.submit(maker, PlaceOrder{id + 1, 0, Side::sell, test_price, Size(1)});
     chain.run_blocks(2);
     chain.submit(taker, PlaceOrder{id, 0, Side::buy, test_price, Size(2)});
-    chain.submit(taker, Withdraw{to_usd(100), {1}});
+    chain.submit(taker, Withdraw{to_usd(100), make_external_address({1})});
     for (const AccountUpdate& update : chain.run_block().updates.get_updates()) {
       EXPECT_EQ(decode<AccountUpdate>(encode(update)).value(), update);
       numbers.push_back(update.first_fill_number);

@@ -1,5 +1,7 @@
 #include "execution/operations.hpp"
 
+#include <ranges>
+
 #include "execution/parameter_changes.hpp"
 #include "util/overloaded.hpp"
 
@@ -171,7 +173,21 @@ Result<> cast_vote(OperatorState& state, const Operator& voter, const Proposal& 
 
 }  // namespace
 
+void WithdrawalQueue::add(const WithdrawalAuthorization& authorization) {
+  hashes_.push_back(compute_hash(authorization));
+  authorizations_.push_back(authorization);
+}
+
+std::vector<WithdrawalAuthorization> WithdrawalQueue::take_authorizations() {
+  std::multimap<Hash, WithdrawalAuthorization> by_hash;
+  for (const WithdrawalAuthorization& entry : std::exchange(authorizations_, {}))
+    by_hash.emplace(compute_hash(entry), entry);
+  const auto sorted = std::views::values(by_hash);
+  return {sorted.begin(), sorted.end()};
+}
+
 bool WithdrawalQueue::has_room_for(exchange::AccountIndex account, Money amount) const {
+  if (is_closed) return false;
   constexpr size_t shared_count = max_count / 2;
   constexpr size_t entries_per_doubling = 128;
   constexpr size_t free_entries_per_own_entry = 32;
@@ -206,8 +222,10 @@ Result<> apply_request(OperatorState& state, const PublicKey& operator_key, cons
         return cast_vote(state, *entry, vote.proposal, request.expiry_height, exchange, context);
       },
       [&](const Withdraw& withdraw) -> Result<> {
-        if (withdraw.destination == ExternalAddress{}) {
-          return make_error("the destination is the zero address");
+        if (!is_payable(withdraw.destination)) {
+          return make_error("the destination is {}", withdraw.destination == ExternalAddress{}
+                                                         ? "the zero address"
+                                                         : "no EVM address: its first 12 bytes are not zero");
         }
         if (state.withdrawals.is_full()) return make_error("the withdrawal queue is full; retry in a few seconds");
         TUVALO_TRY(state.staking.apply(operator_key, withdraw, context));

@@ -14,20 +14,24 @@ class WithdrawalQueue {
  public:
   static constexpr size_t max_count = 4096;
 
-  bool is_full() const { return hashes_.size() >= max_count; }
-  void add(const protocol::WithdrawalAuthorization& authorization) { hashes_.push_back(compute_hash(authorization)); }
+  bool is_full() const { return is_closed || hashes_.size() >= max_count; }
+  void add(const protocol::WithdrawalAuthorization& authorization);
   // From protocol version 3 on, whether a trader's withdrawal may enter. The second half of the queue is for accounts
   // with few entries, and for amounts that double with every 128 entries. Its last entries are for operators.
   bool has_room_for(exchange::AccountIndex account, protocol::Money amount) const;
   // Sorted, so that the order of execution stays hidden.
   std::vector<protocol::Hash> take_hashes();
+  // In the order of their hashes. Those that version 3 queued are absent.
+  std::vector<protocol::WithdrawalAuthorization> take_authorizations();
 
-  TUVALO_FIELDS(hashes_)
+  TUVALO_FIELDS(hashes_, since_format<4>, authorizations_, is_closed)
 
+  bool is_closed = false;  // BridgeLedger::is_full() at the last publication
   std::map<exchange::AccountIndex, uint32_t> entry_counts;  // Empty before protocol version 3.
 
  private:
   std::vector<protocol::Hash> hashes_;
+  std::vector<protocol::WithdrawalAuthorization> authorizations_;
 };
 
 struct OperatorState {

@@ -41,7 +41,7 @@ std::vector<crypto::TraderKeys> run_random_trading(ExecutedChain& chain) {
       const Price price = mark + static_cast<int64_t>(random() % 200) - 100;
       chain.submit(traders[trader], PlaceOrder{next_id++, 0, side, price, Size(1 + random() % 5)});
     }
-    if (block % 10 == 0) chain.submit(traders[7], Withdraw{to_usd(1 + block), {1, 2, 3}});
+    if (block % 10 == 0) chain.submit(traders[7], Withdraw{to_usd(1 + block), make_external_address({1, 2, 3})});
     chain.run_block();
   }
   return traders;
@@ -193,8 +193,8 @@ TEST(SettlerTest, AWithdrawalIsProvenOfflineByAQuorumOnly) {
   };
   const auto trader = chain.add_trader(0);
   EXPECT_EQ(chain.run_order(chain.submit(trader, Withdraw{Money(1)})), "below_min_withdrawal");
-  EXPECT_EQ(chain.run_order(chain.submit(trader, Withdraw{to_usd(100'001), {9}})), "insufficient_margin");
-  EXPECT_EQ(chain.run_order(chain.submit(trader, Withdraw{to_usd(7), {9}})), "ok");
+  EXPECT_EQ(chain.run_order(chain.submit(trader, Withdraw{to_usd(100'001), make_external_address({9})})), "insufficient_margin");
+  EXPECT_EQ(chain.run_order(chain.submit(trader, Withdraw{to_usd(7), make_external_address({9})})), "ok");
   WithdrawalProof proof{chain.find_update(trader.get_account_id())->withdrawals.at(0)};
   chain.run_blocks((get_withdrawal_publication_height(chain.state.get_height()) - chain.state.get_height()).value);
   proof.public_result = chain.results.back()->public_result;

@@ -338,7 +338,15 @@ void Staking::delay_releases(uint64_t block_count) {
   }
 }
 
-void Staking::start_epoch(const Committee& previous, StakingContext& context) {
+BridgeSet Staking::make_bridge_set(std::span<const ValidatorInfo> validators) const {
+  BridgeSet set;
+  for (const ValidatorInfo& member : validators) {
+    if (member.stake.value > 0) set.push_back({member.consensus_key, get_validator(member.index).key, member.stake});
+  }
+  return set;
+}
+
+void Staking::start_epoch(const Committee& previous, const BridgeLedger& bridge, StakingContext& context) {
   for (auto& [id, entry] : operators_) {
     entry.descriptor = remove_tls_key(entry.descriptor);  // of a genesis or a migrated state
     entry.present_block_count = 0;
@@ -361,7 +369,8 @@ void Staking::start_epoch(const Committee& previous, StakingContext& context) {
     });
     entry.balance += released;
     if (released.value > 0) report(context, StakingEventKind::stake_released, entry.key, entry, released);
-    if (!entry.unbonding.empty() && !entry.unbonding.back().release_height && voting_stake <= entry.bond) {
+    if (!entry.unbonding.empty() && !entry.unbonding.back().release_height &&
+        std::max(voting_stake, bridge.get_trusted_stake(entry.key)) <= entry.bond) {
       entry.unbonding.back().release_height = context.height + context.parameters.unbonding_blocks;
     }
   }

@@ -2,6 +2,7 @@
 // conserved exactly. A function that fails changes nothing.
 #pragma once
 
+#include "execution/bridge_ledger.hpp"
 #include "execution/staking_view.hpp"
 
 namespace tuvalo::execution {
@@ -65,8 +66,10 @@ class Staking {
   protocol::Stake pay_fees(protocol::Stake fees, uint64_t block_count, StakingContext& context);
   // Lengthens every unbonding period that has started.
   void delay_releases(uint64_t block_count);
-  // Starts and ends unbonding periods. The context's committee is the new one.
-  void start_epoch(const protocol::Committee& previous, StakingContext& context);
+  // Starts and ends unbonding periods. The context's committee is the new one. A period starts only once the stake
+  // neither votes nor counts in a set that the contract of `bridge` may trust.
+  void start_epoch(const protocol::Committee& previous, const BridgeLedger& bridge, StakingContext& context);
+  BridgeSet make_bridge_set(std::span<const protocol::ValidatorInfo> validators) const;
 
   TUVALO_FIELDS(operators_, operator_ids_, totals_)
 

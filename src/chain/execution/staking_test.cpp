@@ -91,10 +91,10 @@ TEST_F(StakingTest, UnbondedStakeIsWithdrawableOnlyAfterItsEvidenceHasExpired) {
   EXPECT_EQ(run_request(1, Unbond{to_stake(4'000)}), "ok");
   chain.run_to_next_epoch();
   EXPECT_EQ(get_voting_stake(1), to_stake(6'000));
-  EXPECT_THAT(run_request(1, Withdraw{to_usd(4'000), {7}}), HasSubstr("balance of 0"));
+  EXPECT_THAT(run_request(1, Withdraw{to_usd(4'000), make_external_address({7})}), HasSubstr("balance of 0"));
   while (get_operator(1).balance == Stake()) chain.run_block();
   EXPECT_THAT(run_evidence(evidence), HasSubstr("expired"));
-  EXPECT_EQ(run_request(1, Withdraw{to_usd(4'000), {7}}), "ok");
+  EXPECT_EQ(run_request(1, Withdraw{to_usd(4'000), make_external_address({7})}), "ok");
   chain.run_blocks((get_withdrawal_publication_height(chain.state.get_height()) - chain.state.get_height()).value);
   EXPECT_EQ(chain.results.back()->public_result.withdrawal_hashes.size(), 1);
 }
@@ -480,7 +480,7 @@ TEST_F(StakingTest, RandomOperationsConserveStakeAndSurviveSnapshots) {
                                             AddStake{to_stake(usd)},
                                             Unbond{to_stake(usd)},
                                             Unjail{},
-                                            Withdraw{to_usd(static_cast<int64_t>(usd)), {7}},
+                                            Withdraw{to_usd(static_cast<int64_t>(usd)), make_external_address({7})},
                                             CastVote{AdmitValidator{make_operator_key(candidate).get_public_key()}}};
     if (step % 20 == 0) fund(index, 3'000);
     if (step == 700) run_evidence(make_double_signature(2));

@@ -52,6 +52,20 @@ void State::follow_block(const OpenedBlockPtr& block) { run_block({.block = bloc
 const DepositTracker& State::get_deposits() const { return std::get<StateData>(data_->value).deposits; }
 const exchange::Exchange& State::get_exchange() const { return std::get<StateData>(data_->value).exchange; }
 
+BridgeView State::get_bridge_view(const BridgeRequest& request) const {
+  const auto& data = std::get<StateData>(data_->value);
+  BridgeView view = data.bridge.make_view(request.first_withdrawal_index);
+  view.chain_id = data.chain_id;
+  view.height = data.cursor.height;
+  for (const Deposit& deposit : request.deposits) {
+    const bool is_match = data.deposits.matches_credited(deposit).value_or(false);
+    view.deposit_statuses.push_back(!data.deposits.is_credited(deposit.id) ? DepositStatus::uncredited
+                                    : is_match                             ? DepositStatus::credited
+                                                                           : DepositStatus::conflicting);
+  }
+  return view;
+}
+
 bool State::is_deposit_credited(uint64_t id) const {
   return std::visit([&](const auto& data) { return data.deposits.is_credited(id); }, data_->value);
 }

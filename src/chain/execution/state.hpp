@@ -5,6 +5,7 @@
 
 #include "block_io/effects.hpp"
 #include "exchange/exchange.hpp"
+#include "execution/bridge_ledger.hpp"
 #include "execution/open_block.hpp"
 #include "execution/staking_view.hpp"
 
@@ -71,7 +72,8 @@ class State {
 
   // Moves a frozen state to the live rules, as the first block after protocol::last_frozen_version does.
   void migrate();
-  // These two require a live state.
+  // These three require a live state.
+  BridgeView get_bridge_view(const BridgeRequest& request) const;
   const DepositTracker& get_deposits() const;
   const exchange::Exchange& get_exchange() const;
 
@@ -81,8 +83,8 @@ class State {
   std::vector<protocol::OraclePrice> compute_oracle_prices() const;
   const protocol::ChainParameters& get_parameters() const;
   StakingView get_staking_view() const;
-  // Why an operator request or evidence would be refused in the next block. Other records are always refused: they are
-  // not taken from the public.
+  // Why an operator request, evidence or a bridge report would be refused in the next block. Other records are always
+  // refused: they are not taken from the public.
   [[nodiscard]] Result<> check_public_record(const protocol::SignedRecord& record) const;
 
   void encode_to(Encoder& encoder) const;

@@ -1,5 +1,7 @@
 #include "execution/state_data.hpp"
 
+#include "execution/members.hpp"
+
 namespace tuvalo::execution {
 
 using namespace protocol;
@@ -42,6 +44,8 @@ Result<> load_genesis(StateData& data, const Genesis& genesis) {
   data.pending_epoch = PendingEpoch{Epoch(1), Height(0), data.committee->get_validators()};
   // The first block publishes it like any later deposit to the fund.
   data.insurance_deposits = genesis.insurance_fund;
+  data.bridge.add_inflow(genesis.insurance_fund.value);
+  data.bridge.add_inflow(data.operators.staking.get_totals().genesis_stake.value);
   for (const MarketParameters& market : genesis.markets) {
     const auto added = data.exchange.add_market(market);
     if (!added) return make_error("market {}: {}", data.exchange.get_market_count(), added.error().message);
@@ -60,6 +64,11 @@ Effects apply_block(StateData& state, Effects effects) {
 }
 
 Result<> check_record(const StateData& state, const SignedRecord& record) {
+  if (const auto* report = std::get_if<BridgeReport>(&record.record)) {
+    const auto member = find_member(*state.committee, record.signer);
+    if (!member) return make_error("the signer of the bridge report is not in the validator set");
+    return state.bridge.check_report(*member, *report, state.cursor.height + 1);
+  }
   OperatorState trial = state.operators;
   PublicResult result;
   StakingContext context{state.cursor.height + 1, state.parameters, *state.committee, result};

@@ -35,9 +35,10 @@ struct StateData {
   exchange::Exchange exchange;
   OrderSequencer sequencer;
   StreamTable streams;
+  BridgeLedger bridge;
   TUVALO_FIELDS(chain_id, snapshot_blocks, parameters, cursor, time_ms, pending_epoch, next_epoch, operators,
                 evidence_window, oracle, deposits, unpaid_fees, insurance_deposits, replay_window, accounts, exchange,
-                sequencer, streams)
+                sequencer, streams, since_format<4>, bridge)
 };
 
 inline constexpr uint32_t state_format = 4;

@@ -11,7 +11,7 @@ TEST(WithdrawalQueue, OneAccountCannotFillIt) {
     ExecutedChain chain(make_test_genesis(), version);
     const crypto::TraderKeys flooder = chain.add_trader(0);
     const crypto::TraderKeys other = chain.add_trader(1);
-    const Withdraw request{to_usd(1), ExternalAddress{1}};
+    const Withdraw request{to_usd(1), make_external_address({1})};
     for (size_t count = 0; count < WithdrawalQueue::max_count; ++count) {
       chain.submit(flooder, Withdraw{to_usd(1) + static_cast<int64_t>(count), request.destination});
       if (count % 512 == 511) chain.run_block();

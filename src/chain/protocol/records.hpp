@@ -212,9 +212,18 @@ struct VersionReport {
   TUVALO_FIELDS(height, version)
 };
 
+// Signed by a member's consensus key, in its `tuvalo bridge` process. From version 4.
+struct BridgeReport {
+  Height height;
+  Epoch governing_epoch;                 // of the contract's governing set, in a final block of the EVM chain
+  uint64_t stored_withdrawal_count = 0;  // the authorizations that are synced in the process's own file
+  std::string url;                       // where other bridge processes and traders reach it
+  TUVALO_FIELDS(height, governing_epoch, stored_withdrawal_count, url)
+};
+
 // Any key may sign a KeyAnnouncement or Evidence.
-using Record =
-    std::variant<OracleReport, DepositAttestation, KeyAnnouncement, OperatorRequest, Evidence, VersionReport>;
+using Record = std::variant<OracleReport, DepositAttestation, KeyAnnouncement, OperatorRequest, Evidence, VersionReport,
+                            BridgeReport>;
 
 struct SignedRecord {
   Record record;

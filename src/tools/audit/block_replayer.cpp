@@ -90,7 +90,10 @@ Objection BlockReplayer::apply_deposits(std::span<const UpdateRecord* const> upd
 
 std::optional<Refusal> BlockReplayer::apply_withdrawal(const ExecutedOrder& order, const Withdraw& request) {
   if (request.amount < protocol::min_withdrawal) return ActionRefusal::below_min_withdrawal;
-  if (request.destination == protocol::ExternalAddress{}) return ActionRefusal::invalid_destination;
+  // An EVM address is a number from 1 to 2^160 - 1, so its first non-zero byte is one of the last 20.
+  const auto first_digit = std::ranges::find_if(request.destination, [](uint8_t byte) { return byte != 0; });
+  const auto byte_count = request.destination.end() - first_digit;
+  if (byte_count < 1 || byte_count > 20) return ActionRefusal::invalid_destination;
   // The queue of withdrawals is not modelled, so this refusal is taken from the update.
   if (order.reported_refusal == Refusal(ActionRefusal::withdrawal_queue_full)) return order.reported_refusal;
   if (const auto refusal = model_.withdraw(account_indexes_[order.trader], request.amount.value)) return *refusal;

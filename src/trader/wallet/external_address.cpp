@@ -1,8 +1,9 @@
 #include "wallet/external_address.hpp"
 
-#include <nettle/sha3.h>
-
 #include <algorithm>
+
+#include "protocol/withdrawal.hpp"
+#include "wallet/keccak.hpp"
 
 namespace tuvalo::wallet {
 namespace {
@@ -12,24 +13,10 @@ constexpr size_t ethereum_address_bytes = 20;
 bool is_upper_case(char digit) { return digit >= 'A' && digit <= 'F'; }
 bool is_lower_case(char digit) { return digit >= 'a' && digit <= 'f'; }
 
-// `text` must be shorter than one block. Keccak-256 differs from the library's SHA3-256 only in its padding.
-FixedBytes<32> compute_keccak_256(std::string_view text) {
-  FixedBytes<sizeof(sha3_state)> block{};
-  std::ranges::copy(text, block.begin());
-  block[text.size()] ^= 0x01;
-  block[SHA3_256_BLOCK_SIZE - 1] ^= 0x80;
-  auto state = std::bit_cast<sha3_state>(block);
-  sha3_permute(&state);
-  block = std::bit_cast<decltype(block)>(state);
-  FixedBytes<32> digest{};
-  std::copy_n(block.begin(), digest.size(), digest.begin());
-  return digest;
-}
-
 // A letter is in upper case if its digit in the hash of the lower-case address is 8 or more.
 bool has_valid_checksum(std::string_view digits, ByteView address) {
   if (std::ranges::none_of(digits, is_upper_case) || std::ranges::none_of(digits, is_lower_case)) return true;
-  const std::string hash_digits = to_hex(compute_keccak_256(to_hex(address)));
+  const std::string hash_digits = to_hex(compute_keccak_256(to_bytes(to_hex(address))));
   for (size_t index = 0; index < digits.size(); ++index) {
     if (hash_digits[index] >= '8' ? is_lower_case(digits[index]) : is_upper_case(digits[index])) return false;
   }
@@ -51,6 +38,8 @@ Result<protocol::ExternalAddress> parse_external_address(std::string_view text) 
   }
   std::ranges::copy_backward(bytes, address.end());
   if (address == protocol::ExternalAddress{}) return make_error("the zero address cannot receive a withdrawal");
+  if (!protocol::is_payable(address))
+    return make_error("the first 12 of the address's 32 bytes are not zero, so the bridge contract cannot pay it");
   return address;
 }
 

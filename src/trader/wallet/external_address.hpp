@@ -5,8 +5,8 @@
 
 namespace tuvalo::wallet {
 
-// Takes 20 or 32 bytes in hexadecimal, with or without "0x". Refuses the zero address, and 20 bytes in mixed case whose
-// EIP-55 checksum is wrong.
+// Takes 20 or 32 bytes in hexadecimal, with or without "0x". Refuses the zero address, 32 bytes that are no EVM
+// address, and 20 bytes in mixed case whose EIP-55 checksum is wrong.
 [[nodiscard]] Result<protocol::ExternalAddress> parse_external_address(std::string_view text);
 
 }  // namespace tuvalo::wallet

@@ -29,6 +29,25 @@ net::HttpResponse make_solvency_response(const api::PublicApi& api, const execut
                                  {"bad_debt_micro_usd", state->get_bad_debt().value}});
 }
 
+void serve_bridge_request(Validator& validator, const api::PublicApi& api, const std::string& body,
+                          const std::shared_ptr<net::HttpResponder>& responder) {
+  auto request = decode<execution::BridgeRequest>(to_bytes(body));
+  if (request && request->deposits.size() > execution::max_bridge_page_count)
+    request = make_error("deposits has more than {} entries", execution::max_bridge_page_count);
+  if (!request) return responder->reply(api.make_error_response(400, request.error().message));
+  // The sender repeats a report until a view lists it.
+  if (request->report) validator.submit_record(*request->report, [](const Result<>&) {});
+  const ValidatorStatus status = validator.get_status();
+  const bool is_current = status.is_member && status.is_state_current;
+  validator.read_state([&api, responder, is_current, request = std::move(*request)](const execution::State* state) {
+    if (state == nullptr || state->is_frozen())
+      return responder->reply(api.make_error_response(503, "the validator has no state of protocol version 4 yet"));
+    execution::BridgeView view = state->get_bridge_view(request);
+    view.is_current = is_current;
+    responder->reply(api::make_binary_response(view));
+  });
+}
+
 }  // namespace
 
 std::optional<std::string> find_deposit_obstacle(const ValidatorStatus& status, std::string_view method) {
@@ -63,10 +82,12 @@ void route_operator_request(Validator& validator, const api::PublicApi& api, Fee
     validator.apply_deposit_request(std::move(*parsed), [&api, responder](const auto& status) {
       responder->reply(make_deposit_response(api, status));
     });
+  } else if (route == "POST /v1/raw/bridge") {
+    serve_bridge_request(validator, api, request.body, responder);
   } else if (route == "GET /v1/solvency") {
     validator.read_state(
         [&api, responder](const auto* state) { responder->reply(make_solvency_response(api, state)); });
-  } else if (request.path == "/v1/oracle" || request.path == "/v1/deposits" || request.path == "/v1/solvency") {
+  } else if (request.path == "/v1/oracle" || request.path == "/v1/deposits" || request.path == "/v1/solvency" || request.path == "/v1/raw/bridge") {
     responder->reply(api.make_error_response(405, "this endpoint does not take this method"));
   } else {
     responder->reply(api.make_error_response(404, "the operator's listener has no such endpoint"));

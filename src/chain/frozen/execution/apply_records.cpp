@@ -27,6 +27,7 @@ class RecordApplier {
                    [&](const KeyAnnouncement& announcement) { apply_announcement(announcement); },
                    [&](const Evidence& evidence) { apply_evidence(evidence); },
                    [&](const VersionReport& report) { apply_version_report(signer, report); },
+                   [](const BridgeReport&) {},  // exists_in_version_3() rejects it.
                    [&](const OperatorRequest& request) {
                      std::ignore = apply_request(state_.operators, signer, request, state_.exchange, context_);
                    }},
