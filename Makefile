@@ -3,7 +3,7 @@ JOBS ?= $(shell nproc)
 CONFIGURE = cmake -S . -G Ninja --log-level=WARNING
 export PATH := $(CURDIR)/build/node/node_modules/.bin:$(PATH)
 
-.PHONY: build package package-typescript install typescript demo build-tests test test-sanitize test-thread fuzz simulate lint format clean
+.PHONY: build package package-typescript install typescript contracts demo build-tests test test-sanitize test-thread fuzz simulate lint format clean
 
 build:
 	@scripts/install-packages build
@@ -21,6 +21,11 @@ typescript: node_modules/.package-lock.json
 	@scripts/install-packages build
 	@npm run --silent build
 
+# What `tuvalo bridge deploy` and `tuvalo devnet up --bridge` need.
+contracts: build/contracts/TuvaloBridge.hex
+build/contracts/TuvaloBridge.hex: node_modules/.package-lock.json $(wildcard contracts/*)
+	@node contracts/build.js build/contracts
+
 package: build
 	@scripts/install-packages package
 	@scripts/package build/release build/package
@@ -36,7 +41,7 @@ install: build
 build/tools/promtool:
 	@scripts/install-promtool
 
-build-tests: typescript build/tools/promtool
+build-tests: typescript contracts build/tools/promtool
 	@scripts/install-packages build test package
 	@$(CONFIGURE) -B build/release -DTUVALO_TESTS=ON
 	@cmake --build build/release -j $(JOBS)

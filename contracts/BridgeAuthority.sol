@@ -60,6 +60,8 @@ abstract contract BridgeAuthority {
         tuvaloChainId = chainId;
         handoverSeconds = delaySeconds;
         lockStakeBps = stakeBps;
+        // The logs then hold the members of every set, which each signed call needs.
+        emit HandoverSubmitted(epoch, set, uint64(block.timestamp));
         _installSet(epoch, set);
     }
 

@@ -21,6 +21,26 @@ struct BridgeConfiguration {
     uint16 lockStakeBps;
     uint64 hourlyLimit;
     uint64 dailyLimit;
+    uint64 relayFee; // Taken from each larger withdrawal, for the sender of the transaction that completes it.
+}
+
+/// @notice One consistent read for a bridge process. The counts let it detect logs that its RPC node omitted.
+struct BridgeSummary {
+    bytes32 tuvaloChainId;
+    uint256 evmChainId;
+    uint32 disputeSeconds;
+    uint16 lockStakeBps;
+    uint64 relayFee;
+    uint64 hourlyLimit;
+    uint256 availableAmount;
+    uint256 balance;
+    uint64 generation;
+    bool isLocked;
+    uint32 signingEpoch;
+    uint32 governingEpoch;
+    uint64 depositCount;
+    uint64 checkpointCount;
+    uint128 totalPaid;
 }
 
 /// @notice Holds the collateral of a Tuvalo chain. It has no owner and cannot be upgraded. See docs/bridge.md.
@@ -43,8 +63,12 @@ contract TuvaloBridge is BridgeAuthority, ReentrancyGuard {
 
     IERC20Metadata public immutable token;
     uint32 public immutable disputeSeconds;
+    uint64 public immutable relayFee;
+    uint64 public immutable firstDepositId;
 
     uint64 public nextDepositId;
+    uint64 private _checkpointCount;
+    uint128 private _totalPaid;
     RateLimit public hourlyLimit = RateLimit(0, 1 hours, 0, 0);
     RateLimit public dailyLimit = RateLimit(0, 1 days, 0, 0);
     /// @notice When each checkpoint's dispute period ends.
@@ -88,7 +112,8 @@ contract TuvaloBridge is BridgeAuthority, ReentrancyGuard {
         );
         token = configuration.token;
         disputeSeconds = configuration.disputeSeconds;
-        nextDepositId = configuration.firstDepositId;
+        relayFee = configuration.relayFee;
+        nextDepositId = firstDepositId = configuration.firstDepositId;
         _setLimits(configuration.hourlyLimit, configuration.dailyLimit);
     }
 
@@ -122,6 +147,7 @@ contract TuvaloBridge is BridgeAuthority, ReentrancyGuard {
         );
         uint64 payoutTime = uint64(block.timestamp) + disputeSeconds;
         payoutTimes[generation][withdrawalRoot] = payoutTime;
+        ++_checkpointCount;
         emit CheckpointSubmitted(withdrawalCount, withdrawalRoot, payoutTime);
     }
 
@@ -137,15 +163,21 @@ contract TuvaloBridge is BridgeAuthority, ReentrancyGuard {
         require(block.timestamp >= payoutTime, DisputePeriodOpen(payoutTime));
         uint256 availableAmount = getAvailableAmount();
         uint256 totalAmount = 0;
+        uint256 totalFee = 0;
         for (uint256 index = 0; index < withdrawals.length; ++index) {
             Withdrawal calldata withdrawal = withdrawals[index];
             bytes32 leaf = withdrawal.computeLeaf();
             bytes32 root = withdrawal.computeRoot(leaf, withdrawalCount);
             require(root != 0 && root == withdrawalRoot, InvalidProof(index));
-            totalAmount += _pay(withdrawal, leaf, availableAmount - totalAmount);
+            (uint256 amount, uint256 fee) = _pay(withdrawal, leaf, availableAmount - totalAmount);
+            totalAmount += amount;
+            totalFee += fee;
         }
         hourlyLimit.consume(totalAmount);
         dailyLimit.consume(totalAmount);
+        _totalPaid += uint128(totalAmount);
+        // A sender that the token blocks forfeits the fees, and the withdrawals stay paid.
+        if (totalFee > 0) token.trySafeTransfer(msg.sender, totalFee);
     }
 
     /// @notice Cancels every checkpoint and handover, installs `nextSet` and the limits, and unlocks the bridge.
@@ -165,6 +197,27 @@ contract TuvaloBridge is BridgeAuthority, ReentrancyGuard {
         _setLimits(hourlyAmount, dailyAmount);
     }
 
+    function getSummary() external view returns (BridgeSummary memory) {
+        return
+            BridgeSummary({
+                tuvaloChainId: tuvaloChainId,
+                evmChainId: block.chainid,
+                disputeSeconds: disputeSeconds,
+                lockStakeBps: lockStakeBps,
+                relayFee: relayFee,
+                hourlyLimit: hourlyLimit.amount,
+                availableAmount: getAvailableAmount(),
+                balance: token.balanceOf(address(this)),
+                generation: generation,
+                isLocked: isLocked,
+                signingEpoch: signingEpoch,
+                governingEpoch: governingEpoch,
+                depositCount: nextDepositId - firstDepositId,
+                checkpointCount: _checkpointCount,
+                totalPaid: _totalPaid
+            });
+    }
+
     /// @notice The most that the limits let withdrawals take now.
     function getAvailableAmount() public view returns (uint256) {
         return Math.min(hourlyLimit.getAvailable(), dailyLimit.getAvailable());
@@ -179,13 +232,16 @@ contract TuvaloBridge is BridgeAuthority, ReentrancyGuard {
         emit Deposited(nextDepositId++, target, account, amount);
     }
 
-    function _pay(Withdrawal calldata withdrawal, bytes32 leaf, uint256 maxAmount) private returns (uint256 amount) {
+    /// @dev `amount` includes `fee`, which is the last part of a withdrawal: only a paid recipient earns it.
+    function _pay(Withdrawal calldata withdrawal, bytes32 leaf, uint256 maxAmount) private returns (uint256 amount, uint256 fee) {
         uint256 paidAmount = paidAmounts[leaf];
         amount = Math.min(withdrawal.amount - paidAmount, maxAmount);
-        if (amount == 0) return 0;
-        if (!_tryTransfer(withdrawal.recipient, amount)) {
+        if (amount == 0) return (0, 0);
+        uint256 netAmount = withdrawal.amount > relayFee ? withdrawal.amount - relayFee : withdrawal.amount;
+        fee = Math.min(amount, Math.saturatingSub(paidAmount + amount, netAmount));
+        if (amount > fee && !_tryTransfer(withdrawal.recipient, amount - fee)) {
             emit TransferFailed(leaf);
-            return 0;
+            return (0, 0);
         }
         paidAmounts[leaf] = paidAmount + amount;
         emit WithdrawalPaid(leaf, amount, withdrawal.amount - paidAmount - amount);

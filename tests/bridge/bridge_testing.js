@@ -76,6 +76,7 @@ export class TestBridge {
       lockStakeBps: 1_000,
       hourlyLimit: 1_000n * usd,
       dailyLimit: 5_000n * usd,
+      relayFee: 0n,
       ...overrides,
     };
     const contract = await evm.deploy("TuvaloBridge", configuration, 1, set.members);
