@@ -74,8 +74,6 @@ struct Effects {
   protocol::StateRoots state_roots;  // without `heartbeat_root`, which the Settler computes
   std::optional<protocol::PendingEpoch> pending_epoch;
   std::optional<protocol::EpochInfo> next_epoch;
-  uint64_t withdrawal_count = 0;  // as in the ResultHeader
-  protocol::Hash withdrawal_root{};
   bool is_snapshot_height = false;
   // For the padding of protocol versions 1 and 2. It follows from the public order counts of the last few blocks.
   bool may_have_outcomes = false;

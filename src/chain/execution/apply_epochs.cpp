@@ -151,8 +151,8 @@ void end_block(StateData& state, Effects& effects) {
     state.bridge.append_withdrawals(queue.take_authorizations());
     queue.is_closed = state.bridge.is_full();
   }
-  effects.withdrawal_count = state.bridge.get_withdrawal_tree().get_leaf_count();
-  effects.withdrawal_root = state.bridge.get_withdrawal_tree().get_root();
+  effects.state_roots.withdrawal_count = state.bridge.get_withdrawal_tree().get_leaf_count();
+  effects.state_roots.withdrawal_root = state.bridge.get_withdrawal_tree().get_root();
 
   StakingContext context = make_context(state, height, effects);
   state.operators.staking.count_presence(context);

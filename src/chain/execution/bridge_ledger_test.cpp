@@ -33,6 +33,8 @@ TEST_F(BridgeLedgerTest, TheTreeHoldsThePublishedHashesInOrder) {
   const BridgeView view = get_view();
   ASSERT_EQ(view.withdrawal_count, 50);
   EXPECT_EQ(view.withdrawal_root, crypto::compute_merkle_root(published));
+  EXPECT_EQ(chain.results.back()->header.state_roots->withdrawal_count, 50);
+  EXPECT_EQ(chain.results.back()->header.state_roots->withdrawal_root, view.withdrawal_root);
   for (size_t index = 0; index < published.size(); ++index)
     EXPECT_EQ(compute_hash(view.withdrawals.at(index)), published[index]);
 }
