@@ -277,7 +277,8 @@ class LeakTest : public testing::Test {
         {"history", "--viewer-key-file", key_path, "--url", devnet.nodes.back().http_url, "--format", format});
   }
 
-  const protocol::ExternalAddress destination = protocol::make_external_address(protocol::get_evm_address(crypto::hash_encoded("test/destination", 0)));
+  const protocol::ExternalAddress destination =
+      protocol::make_external_address(protocol::get_evm_address(crypto::hash_encoded("test/destination", 0)));
   const TemporaryDirectory trace_directory;
   RecordingVerifier verifier;
   const Cluster cluster{write_trace(trace_directory), "create"};

@@ -57,7 +57,8 @@ Result<> BridgeLedger::check_report(ValidatorIndex validator, const BridgeReport
   if (report.url.size() > max_url_bytes)
     return make_error("url has {} bytes, expected at most {}", report.url.size(), max_url_bytes);
   const auto previous = reports_.find(validator);
-  const Height min_height = previous != reports_.end() ? previous->second.height + min_report_interval_blocks : Height();
+  const Height min_height =
+      previous != reports_.end() ? previous->second.height + min_report_interval_blocks : Height();
   if (report.height < min_height || report.height > height)
     return make_error("the report's height is {}, expected {} to {}", report.height, min_height, height);
   return {};

@@ -51,8 +51,8 @@ struct BridgeView {
   BridgeSets sets;
   std::map<protocol::ValidatorIndex, protocol::BridgeReport> reports;
   std::vector<DepositStatus> deposit_statuses;
-  TUVALO_FIELDS(chain_id, height, is_current, inflow_micro_usd, withdrawal_count, withdrawal_root, evicted_withdrawals, withdrawals,
-                sets, reports, deposit_statuses)
+  TUVALO_FIELDS(chain_id, height, is_current, inflow_micro_usd, withdrawal_count, withdrawal_root, evicted_withdrawals,
+                withdrawals, sets, reports, deposit_statuses)
 };
 
 // A chain is "connected" from the first block in which a quorum has sent a BridgeReport.

@@ -13,7 +13,7 @@ namespace {
 
 // How many records of each kind one lane may put in one block. The rest are skipped and their senders repeat them, so
 // a faulty validator cannot make a block slow to apply. In the order of protocol::Record's alternatives.
-constexpr std::array<uint32_t, std::variant_size_v<Record>> max_lane_record_counts{32, 8, 2, 32, 4, 2};
+constexpr std::array<uint32_t, std::variant_size_v<Record>> max_lane_record_counts{32, 8, 2, 32, 4, 2, 2};
 
 // Below this many envelopes, waking other threads costs more than it saves.
 constexpr size_t task_envelope_count = 256;

@@ -26,7 +26,7 @@ class WithdrawalQueue {
 
   TUVALO_FIELDS(hashes_, since_format<4>, authorizations_, is_closed)
 
-  bool is_closed = false;  // BridgeLedger::is_full() at the last publication
+  bool is_closed = false;                                   // BridgeLedger::is_full() at the last publication
   std::map<exchange::AccountIndex, uint32_t> entry_counts;  // Empty before protocol version 3.
 
  private:

@@ -193,7 +193,8 @@ TEST(SettlerTest, AWithdrawalIsProvenOfflineByAQuorumOnly) {
   };
   const auto trader = chain.add_trader(0);
   EXPECT_EQ(chain.run_order(chain.submit(trader, Withdraw{Money(1)})), "below_min_withdrawal");
-  EXPECT_EQ(chain.run_order(chain.submit(trader, Withdraw{to_usd(100'001), make_external_address({9})})), "insufficient_margin");
+  EXPECT_EQ(chain.run_order(chain.submit(trader, Withdraw{to_usd(100'001), make_external_address({9})})),
+            "insufficient_margin");
   EXPECT_EQ(chain.run_order(chain.submit(trader, Withdraw{to_usd(7), make_external_address({9})})), "ok");
   WithdrawalProof proof{chain.find_update(trader.get_account_id())->withdrawals.at(0)};
   chain.run_blocks((get_withdrawal_publication_height(chain.state.get_height()) - chain.state.get_height()).value);

@@ -15,7 +15,8 @@ TUVALO_NAMED_ENUM(ValidatorStatus, none, candidate, active, jailed, left, slashe
 
 struct UnbondingEntry {
   protocol::Stake amount;
-  // Absent while the amount may still be voting, here or in the bridge contract. It can be slashed until it is released.
+  // Absent while the amount may still be voting, here or in the bridge contract. It can be slashed until it is
+  // released.
   std::optional<protocol::Height> release_height;
   TUVALO_FIELDS(amount, release_height)
 };

@@ -303,8 +303,9 @@ TEST_F(LinkageTest, GuessingTheContentsOpensNoCommitmentOrLeaf) {
 TEST_F(LinkageTest, AViewerKeySignsNothingThatTheChainAccepts) {
   const crypto::SigningKey viewer = crypto::SigningKey::from_seed(traders[0].viewer_key.secret.bytes);
   for (const AccountOperation& operation : std::initializer_list<AccountOperation>{
-           PlaceOrder{1, 0, Side::buy, test_price, Size(1)}, CancelAll{}, Withdraw{to_usd(1), make_external_address({1})},
-           AuthorizeKey{viewer.get_public_key(), chain.time_ms + 1000}, RevokeKey{}}) {
+           PlaceOrder{1, 0, Side::buy, test_price, Size(1)}, CancelAll{},
+           Withdraw{to_usd(1), make_external_address({1})}, AuthorizeKey{viewer.get_public_key(), chain.time_ms + 1000},
+           RevokeKey{}}) {
     const Action action{chain.get_expiry(), AccountAction{traders[0].get_account_id(), operation}};
     EXPECT_EQ(chain.run_order(chain.submit(chain.sign(viewer, action))), "unauthorized_key");
     EXPECT_EQ(chain.find_update(traders[0].get_account_id()), nullptr);

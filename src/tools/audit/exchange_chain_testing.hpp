@@ -33,7 +33,9 @@ inline constexpr uint32_t trader_count = 60;
 inline constexpr MarketId market_count = 3;
 inline constexpr int64_t initial_balance = 1'000'000'000;
 
-inline Withdraw make_withdrawal(int64_t amount_usd) { return {Money(amount_usd * one_usd), {1}}; }
+inline Withdraw make_withdrawal(int64_t amount_usd) {
+  return {Money(amount_usd * one_usd), protocol::make_external_address({1})};
+}
 
 class ExchangeChain {
  public:

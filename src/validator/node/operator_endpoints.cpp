@@ -87,7 +87,8 @@ void route_operator_request(Validator& validator, const api::PublicApi& api, Fee
   } else if (route == "GET /v1/solvency") {
     validator.read_state(
         [&api, responder](const auto* state) { responder->reply(make_solvency_response(api, state)); });
-  } else if (request.path == "/v1/oracle" || request.path == "/v1/deposits" || request.path == "/v1/solvency" || request.path == "/v1/raw/bridge") {
+  } else if (request.path == "/v1/oracle" || request.path == "/v1/deposits" || request.path == "/v1/solvency" ||
+             request.path == "/v1/raw/bridge") {
     responder->reply(api.make_error_response(405, "this endpoint does not take this method"));
   } else {
     responder->reply(api.make_error_response(404, "the operator's listener has no such endpoint"));
