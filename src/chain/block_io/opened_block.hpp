@@ -32,6 +32,9 @@ struct OpenedOrder {
   protocol::Action action;                  // only the expiry is set unless `is_well_formed`
   protocol::PublicKey signer{};
   protocol::OrderId id{};
+  // Set from protocol version 4 on. OrderSequencer encodes them separately.
+  bool continues_bundle = false;  // The previous slot is of the same bundle.
+  bool is_atomic = false;
   TUVALO_FIELDS(is_valid, is_well_formed, has_valid_possession_proof, action, signer, id)
 };
 

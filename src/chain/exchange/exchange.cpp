@@ -32,6 +32,13 @@ TradingResult add_net_deposit(State& state, Money amount) {
   return {};
 }
 
+void charge_actions(State& state, Account& owner, uint32_t action_count) {
+  BlockWork& work = state.get_block_work(owner);
+  // The first action of a block values the account's positions.
+  work.total += action_count + (work.total == 0 ? owner.open_position_count / positions_per_work_unit : 0);
+  record_free_margin(state, owner);
+}
+
 void set_height(State& state, uint64_t height) {
   const uint64_t period_count =
       height / recent_period_blocks - std::exchange(state.height, height) / recent_period_blocks;
@@ -177,11 +184,7 @@ TradingResult Exchange::deposit_to_insurance_fund(Money amount) {
 
 TradingResult Exchange::apply(AccountIndex account, const protocol::TradingAction& action, bool keeps_hashed_ids) {
   if (account >= get_account_count()) return refuse(TradingRefusal::unknown_account);
-  Account& owner = state_->accounts[account];
-  BlockWork& work = state_->get_block_work(owner);
-  // The first action of a block values the account's positions.
-  work.total += 1 + (work.total == 0 ? owner.open_position_count / positions_per_work_unit : 0);
-  record_free_margin(*state_, owner);
+  charge_actions(*state_, state_->accounts[account], 1);
   return std::visit(
       [&]<class Action>(const Action& alternative) -> TradingResult {
         if (!has_market(*state_, alternative.market)) return refuse(TradingRefusal::unknown_market);
@@ -192,6 +195,18 @@ TradingResult Exchange::apply(AccountIndex account, const protocol::TradingActio
         }
       },
       action);
+}
+
+Result<void, PlacementFailure> Exchange::place_all_or_none(AccountIndex account,
+                                                           std::span<const protocol::PlaceOrder> orders,
+                                                           bool keeps_hashed_ids) {
+  TUVALO_ASSERT(account < get_account_count());
+  charge_actions(*state_, state_->accounts[account], static_cast<uint32_t>(orders.size()));
+  return exchange::place_all_or_none(*state_, account, orders, keeps_hashed_ids);
+}
+
+bool Exchange::is_resting(AccountIndex account, const protocol::CancelOrder& cancel) const {
+  return find_open_order(*state_, {account, cancel.client_order_id}, cancel.market) != no_index;
 }
 
 void Exchange::prefetch(std::span<const PendingAction> actions) const { prefetch_actions(*state_, actions); }

@@ -30,6 +30,13 @@ struct PendingAction {
   const protocol::TradingAction* action = nullptr;
 };
 
+// The order at `index` of a list was refused, so none of the list was placed.
+struct PlacementFailure {
+  size_t index = 0;
+  protocol::TradingRefusal refusal{};
+  bool operator==(const PlacementFailure&) const = default;
+};
+
 // How many actions to pass to Exchange::prefetch() at a time.
 inline constexpr size_t prefetch_batch_size = 32;
 
@@ -97,6 +104,13 @@ class Exchange {
   // `keeps_hashed_ids` is protocol::is_id_keeping_stream() of the action's stream.
   [[nodiscard]] TradingResult apply(AccountIndex account, const protocol::TradingAction& action,
                                     bool keeps_hashed_ids = false);
+  // Places all of `orders`, with one event each, or none. Each is checked with those before it in the book. They must
+  // be post-only and have no trigger.
+  [[nodiscard]] Result<void, PlacementFailure> place_all_or_none(AccountIndex account,
+                                                                 std::span<const protocol::PlaceOrder> orders,
+                                                                 bool keeps_hashed_ids = false);
+  // Whether `cancel` names an open order in a book.
+  bool is_resting(AccountIndex account, const protocol::CancelOrder& cancel) const;
   // Loads what the next actions will read into the processor's cache, all at once instead of one miss after another.
   // It is optional, accepts invalid actions, and changes no result.
   void prefetch(std::span<const PendingAction> actions) const;

@@ -7,6 +7,7 @@
 #include "exchange/matching.hpp"
 #include "exchange/open_orders.hpp"
 #include "protocol/hashed_ids.hpp"
+#include "util/assert.hpp"
 
 namespace tuvalo::exchange {
 namespace {
@@ -269,14 +270,6 @@ TradingResult place_plain_order(State& state, AccountIndex account, const PlaceO
   return {};
 }
 
-// Returns `no_index` unless the order rests in `market`.
-OrderIndex find_open_order(const State& state, const OrderKey& key, MarketId market) {
-  const OrderIndex index = state.books.find_order(key);
-  if (index == no_index || state.books[index].market != market || is_cancelled(state, state.books[index]))
-    return no_index;
-  return index;
-}
-
 // Also finds a cancelled order that awaits removal.
 const TriggerOrder* find_trigger_order(const State& state, const OrderKey& key) {
   const Account& account = state.accounts[key.account];
@@ -311,6 +304,28 @@ TradingResult check_price(const Market& market, Price price) {
   return price.value <= market.max_price ? TradingResult() : refuse(TradingRefusal::overflow);
 }
 
+// Leaves the id unused, so an order that only rests can be removed again without a trace.
+TradingResult enter_order(State& state, AccountIndex account, const PlaceOrder& action, bool keeps_hashed_ids) {
+  TUVALO_TRY(check_order_fields(state, action));
+  Account& owner = state.accounts[account];
+  const OrderKey key{account, action.client_order_id};
+  const IdStatus status = get_id_status(owner, action.client_order_id, keeps_hashed_ids);
+  // An order can stay open after its id was forgotten.
+  if (status == IdStatus::used || state.books.find_order(key) != no_index ||
+      find_trigger_order(state, key) != nullptr) {
+    return refuse(TradingRefusal::duplicate_client_order_id);
+  }
+  if (status == IdStatus::uncertain) return refuse(TradingRefusal::client_order_id_too_old);
+  if (owner.blocked_id_count > 0 && state.blocked_ids.contains(key)) {
+    return refuse(TradingRefusal::cancelled_before_arrival);
+  }
+  const bool is_protective = action.trigger != TriggerType::none && action.reduce_only &&
+                             get_waiting_phase(owner, action) == TriggerPhase::armed;
+  TUVALO_TRY(check_switches(state, account, action.market, is_protective));
+  return action.trigger == TriggerType::none ? place_plain_order(state, account, action)
+                                             : place_trigger_order(state, account, action);
+}
+
 }  // namespace
 
 TradingResult check_order_fields(const State& state, const PlaceOrder& order) {
@@ -331,28 +346,41 @@ TradingResult check_order_fields(const State& state, const PlaceOrder& order) {
 // Flattening keeps the entry and each check's result in registers (journal/decisions/exchange-speed.md).
 [[gnu::flatten]] TradingResult apply_action(State& state, AccountIndex account, const PlaceOrder& action,
                                             bool keeps_hashed_ids) {
-  TUVALO_TRY(check_order_fields(state, action));
-  Account& owner = state.accounts[account];
-  const OrderKey key{account, action.client_order_id};
-  const IdStatus status = get_id_status(owner, action.client_order_id, keeps_hashed_ids);
-  // An order can stay open after its id was forgotten.
-  if (status == IdStatus::used || state.books.find_order(key) != no_index ||
-      find_trigger_order(state, key) != nullptr) {
-    return refuse(TradingRefusal::duplicate_client_order_id);
-  }
-  if (status == IdStatus::uncertain) return refuse(TradingRefusal::client_order_id_too_old);
-  if (owner.blocked_id_count > 0 && state.blocked_ids.contains(key)) {
-    return refuse(TradingRefusal::cancelled_before_arrival);
-  }
-  const bool is_protective = action.trigger != TriggerType::none && action.reduce_only &&
-                             get_waiting_phase(owner, action) == TriggerPhase::armed;
-  TUVALO_TRY(check_switches(state, account, action.market, is_protective));
-  TUVALO_TRY(action.trigger == TriggerType::none ? place_plain_order(state, account, action)
-                                                 : place_trigger_order(state, account, action));
-  add_used_id(state, owner, action.client_order_id);
+  TUVALO_TRY(enter_order(state, account, action, keeps_hashed_ids));
+  add_used_id(state, state.accounts[account], action.client_order_id);
   // Each order adds its own removal to the budget, so removal keeps up with any rate of placement.
   ++state.budget.bulk_cancels;
   return {};
+}
+
+Result<void, PlacementFailure> place_all_or_none(State& state, AccountIndex account, std::span<const PlaceOrder> orders,
+                                                 bool keeps_hashed_ids) {
+  const size_t event_count = state.events.size();
+  for (size_t index = 0; index < orders.size(); ++index) {
+    const PlaceOrder& order = orders[index];
+    TUVALO_ASSERT(protocol::is_passive(order));
+    const TradingResult result = order.market < state.markets.size() ? enter_order(state, account, order, keeps_hashed_ids)
+                                                                     : refuse(TradingRefusal::unknown_market);
+    if (result) continue;
+    for (const PlaceOrder& entered : orders.first(index))
+      remove_resting_order(state, state.books.find_order({account, entered.client_order_id}));
+    state.events.resize(event_count);
+    return tl::unexpected(PlacementFailure{index, result.error()});
+  }
+  Account& owner = state.accounts[account];
+  for (const PlaceOrder& order : orders) {
+    // Adding an earlier id may have closed the gap that holds this one.
+    if (!owner.used_ids.contains(order.client_order_id)) add_used_id(state, owner, order.client_order_id);
+    ++state.budget.bulk_cancels;
+  }
+  return {};
+}
+
+OrderIndex find_open_order(const State& state, const OrderKey& key, MarketId market) {
+  const OrderIndex index = state.books.find_order(key);
+  if (index == no_index || state.books[index].market != market || is_cancelled(state, state.books[index]))
+    return no_index;
+  return index;
 }
 
 [[gnu::flatten]] TradingResult apply_action(State& state, AccountIndex account, const protocol::ModifyOrder& action) {

@@ -17,6 +17,13 @@ namespace tuvalo::exchange {
 [[nodiscard]] TradingResult apply_action(State& state, AccountIndex account, const protocol::CancelOrder& action);
 [[nodiscard]] TradingResult apply_action(State& state, AccountIndex account, const protocol::CancelAll& action);
 
+// See Exchange::place_all_or_none(). It removes the orders before a refused one again.
+[[nodiscard]] Result<void, PlacementFailure> place_all_or_none(State& state, AccountIndex account,
+                                                               std::span<const protocol::PlaceOrder> orders,
+                                                               bool keeps_hashed_ids);
+// Returns `no_index` unless the order rests in `market`.
+OrderIndex find_open_order(const State& state, const OrderKey& key, MarketId market);
+
 void expire_blocked_ids(State& state);
 // Enters a trigger order that is armed or has fired. One that was cancelled only gets its event. An order that closes a
 // position is never refused: what it can neither trade nor rest waits in `State::fired_triggers`.

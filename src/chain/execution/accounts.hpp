@@ -32,6 +32,9 @@ struct alignas(64) Account {
 
   // Null unless `trade_key` is authorized at `time_ms`.
   const protocol::AuthorizeKey* find_trade_key(const protocol::PublicKey& trade_key, uint64_t time_ms) const;
+  bool is_authorized(const protocol::PublicKey& signer, uint64_t time_ms) const {
+    return FixedBytesEqual()(key, signer) || find_trade_key(signer, time_ms) != nullptr;
+  }
   // Adds the key, or changes its expiry.
   [[nodiscard]] ActionResult authorize_key(const protocol::AuthorizeKey& request, uint64_t time_ms);
   [[nodiscard]] ActionResult revoke_key(const protocol::PublicKey& trade_key);

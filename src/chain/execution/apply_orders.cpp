@@ -1,4 +1,4 @@
-#include "execution/state_data.hpp"
+#include "execution/block_actions.hpp"
 #include "protocol/hashed_ids.hpp"
 #include "util/assert.hpp"
 #include "util/overloaded.hpp"
@@ -28,28 +28,26 @@ class OrderApplier final : public ActionExecutor {
     effects_.activities.push_back({deposit.account, state_.accounts.sum_held_deposits(deposit.account)});
   }
 
-  void apply_orders(OrderSequence orders) {
+  void apply_bundles(std::span<const BundleSlots> bundles) {
+    BlockActions block = admit_bundles(state_, bundles);
     if (effects_.is_complete) {
-      effects_.outcomes.reserve(orders.size() + state_.streams.get_waiting_count());
+      effects_.outcomes.reserve(block.actions.size() + state_.streams.get_waiting_count());
       effects_.events.reserve(effects_.outcomes.capacity() * 5 / 4);
     }
-    effects_.accounts.reserve(orders.size() / 4);
+    effects_.accounts.reserve(block.actions.size() / 4);
     take_events();
     first_event_index_ = static_cast<uint32_t>(effects_.events.size());
+    execute_resting_cancels(state_, block);
     state_.streams.begin_block(height_);
-    for (uint32_t index = 0; index < orders.size(); ++index) {
-      if (index % batch_size == 0) prefetch_actions(orders.subspan(index));
-      if (index + batch_size < orders.size()) exchange::prefetch_objects(std::span(orders[index + batch_size], 1));
-      const OpenedOrder& order = *orders[index];
-      const Lookup& lookup = lookups_[index % batch_size];
-      const Height expiry = order.action.expiry.height;
-      if (!order.is_valid || !ReplayWindow::is_in_window(expiry, height_)) continue;
-      if (state_.replay_window.insert(expiry, order.id, lookup.id_hash)) apply_order(order, lookup.account);
+    ActionPrefetcher prefetcher(state_, block);
+    for (size_t index = 0; index < block.bundles.size(); ++index) {
+      prefetcher.prefetch_bundle(index);
+      const AdmittedBundle& bundle = block.bundles[index];
+      apply_bundle(bundle, std::span(block.actions).subspan(bundle.action_begin, bundle.action_count));
     }
     state_.streams.end_block(*this);
     effects_.stream_gaps = state_.streams.take_new_gaps();
     if (effects_.is_complete) state_.sequencer.list_gaps(effects_.stream_gaps);
-    state_.replay_window.end_block(height_);
   }
 
   void collect_effects() {
@@ -73,14 +71,6 @@ class OrderApplier final : public ActionExecutor {
     ActionResult result;
   };
 
-  static constexpr size_t batch_size = exchange::prefetch_batch_size;
-
-  // What prefetching has found of an order.
-  struct Lookup {
-    std::optional<AccountIndex> account;
-    uint32_t id_hash = 0;
-  };
-
   // An event of an account that has no slot yet. Slots determine salts, and accounts with an outcome get theirs first.
   struct UnassignedEvent {
     AccountIndex account = 0;
@@ -88,26 +78,6 @@ class OrderApplier final : public ActionExecutor {
     bool has_note = false;
     bool is_fill = false;
   };
-
-  // Overlaps the cache misses of the next orders, which would otherwise follow one another.
-  void prefetch_actions(OrderSequence orders) {
-    std::array<exchange::PendingAction, batch_size> actions;
-    size_t count = 0;
-    for (size_t offset = 0; offset < std::min(orders.size(), batch_size); ++offset) {
-      const OpenedOrder& order = *orders[offset];
-      const auto* action = std::get_if<AccountAction>(&order.action.body);
-      const auto* trading = action != nullptr ? std::get_if<TradingAction>(&action->operation) : nullptr;
-      const auto index = trading != nullptr ? state_.accounts.find_index(action->account) : std::nullopt;
-      lookups_[offset] = {index, ReplayWindow::compute_hash(order.id)};
-      state_.replay_window.prefetch(order.action.expiry.height, lookups_[offset].id_hash);
-      if (!index) continue;
-      exchange::prefetch_line(&state_.accounts[*index]);
-      state_.streams.prefetch_account(*index);
-      actions[count++] = {*index, trading};
-    }
-    exchange_.prefetch({actions.data(), count});
-    for (const auto& action : std::span(actions).first(count)) state_.streams.prefetch_streams(action.account);
-  }
 
   void take_events() {
     for (const auto& [index, event] : exchange_.get_events()) {
@@ -147,44 +117,99 @@ class OrderApplier final : public ActionExecutor {
     return {touched.id, exchange_.get_collateral(*touched.index), action_count, work};
   }
 
-  void apply_order(const OpenedOrder& order, std::optional<AccountIndex> index) {
-    const auto* body = std::get_if<AccountAction>(&order.action.body);
-    if (!order.is_well_formed) {
-      return add_outcome(order.id, refuse_signer(order.signer, ActionRefusal::malformed_action));
-    }
-    if (body == nullptr) return add_outcome(order.id, register_account(order));
+  void apply_bundle(const AdmittedBundle& admitted, std::span<const ActionRef> actions) {
+    const OpenedOrder& first = *admitted.first_order;
+    if (!first.is_well_formed) return add_outcome(first.id, refuse_signer(first.signer, ActionRefusal::malformed_action));
+    if (actions.empty()) return add_outcome(first.id, register_account(first));
 
-    // The account may have registered since the prefetch.
-    if (!index) index = state_.accounts.find_index(body->account);
-    if (!index || !is_authorized(*index, order.signer)) {
+    const AccountId& account_id = actions.front().body->account;
+    // The account may have registered in this block.
+    const auto index = admitted.account ? admitted.account : state_.accounts.find_index(account_id);
+    if (!index || !state_.accounts[*index].is_authorized(first.signer, state_.time_ms)) {
       // A stranger gets the same answer whether or not the account exists.
-      const bool is_own = crypto::derive_account_id(order.signer) == body->account;
+      const bool is_own = crypto::derive_account_id(first.signer) == account_id;
       const ActionRefusal refusal = is_own ? ActionRefusal::not_registered : ActionRefusal::unauthorized_key;
-      return add_outcome(order.id, refuse_signer(order.signer, refusal));
+      for (const ActionRef& action : actions) {
+        // A cancel that executed before this block revoked its key stands.
+        if (action.removed_size.value != 0) {
+          report_removal(*index, action);
+        } else {
+          add_outcome(*action.id, refuse_signer(first.signer, refusal));
+        }
+      }
+      return;
     }
-    const ActionRef action{*index, order.id, order.signer, order.action.expiry, *body};
-    if (body->stream.sequence != 0) {
-      state_.streams.add_action(action, *this);
+    const BundleRef bundle{*index, first.signer, first.action.expiry, actions, first.is_atomic};
+    if (bundle.get_first_position().sequence != 0) {
+      state_.streams.add_bundle(bundle, *this);
     } else {
-      execute_action(action, false);
+      execute_bundle(bundle, false, *this);
     }
   }
 
-  bool execute_action(const ActionRef& action, bool has_waited) override {
-    const Decision decision = has_waited && !is_authorized(action.account, action.signer)
-                                  ? refuse_signer(action.signer, ActionRefusal::unauthorized_key)
-                                  : Decision{touch_account(action.account), decide_action(action)};
-    add_outcome(action.id, decision);
+  // The refusal of every action of the bundle, if its signer has lost its authority or its time has passed.
+  std::optional<Decision> check_bundle(const BundleRef& bundle) {
+    if (bundle.has_waited && !state_.accounts[bundle.account].is_authorized(bundle.signer, state_.time_ms))
+      return refuse_signer(bundle.signer, ActionRefusal::unauthorized_key);
+    if (!has_expired(bundle.expiry)) return std::nullopt;
+    return Decision{touch_account(bundle.account), tl::unexpected(ActionRefusal::expired)};
+  }
+
+  bool execute_action(const BundleRef& bundle, const ActionRef& action) override {
+    if (action.removed_size.value != 0) {
+      report_removal(bundle.account, action);
+      return true;
+    }
+    const std::optional<Decision> refusal = check_bundle(bundle);
+    const Decision decision =
+        refusal ? *refusal : Decision{touch_account(bundle.account), decide_action(bundle, *action.body)};
+    add_outcome(*action.id, decision);
     return decision.result.has_value();
   }
 
-  void refuse_action(const ActionRef& action, ActionRefusal refusal) override {
-    add_outcome(action.id, {touch_account(action.account), tl::unexpected(refusal)});
+  bool place_all_or_none(const BundleRef& bundle, std::span<const ActionRef> actions) override {
+    if (const std::optional<Decision> refusal = check_bundle(bundle)) {
+      for (const ActionRef& action : actions) add_outcome(*action.id, *refusal);
+      return false;
+    }
+    atomic_orders_.clear();
+    for (const ActionRef& action : actions)
+      atomic_orders_.push_back(std::get<PlaceOrder>(std::get<TradingAction>(action.body->operation)));
+    const auto result = exchange_.place_all_or_none(bundle.account, atomic_orders_,
+                                                    is_id_keeping_stream(bundle.get_first_position().id));
+    TUVALO_ASSERT(exchange_.get_events().size() == (result ? actions.size() : 0));
+    exchange_.clear_events();
+    for (size_t index = 0; index < actions.size(); ++index) {
+      if (result) {
+        report_success(bundle.account, actions[index], OrderAcceptedEvent{atomic_orders_[index]});
+      } else if (index == result.error().index) {
+        add_outcome(*actions[index].id, {touch_account(bundle.account), tl::unexpected(result.error().refusal)});
+      } else {
+        refuse_action(bundle, actions[index], ActionRefusal::bundle_failed);
+      }
+    }
+    return result.has_value();
   }
 
-  size_t get_max_stream_count(const ActionRef& action) override {
-    const Account& account = state_.accounts[action.account];
-    return compute_max_stream_count(account.key == action.signer, account.is_funded);
+  void report_removal(AccountIndex account, const ActionRef& action) {
+    const auto& [id, market] = std::get<CancelOrder>(std::get<TradingAction>(action.body->operation));
+    report_success(account, action, OrderCancelledEvent{id, market, CancelReason::requested, action.removed_size});
+  }
+
+  // For an action that has executed already, and whose only event changes no balance.
+  void report_success(AccountIndex account, const ActionRef& action, const auto& event) {
+    const uint32_t slot = touch_account(account);
+    if (effects_.is_complete) effects_.events.emplace_back(slot, event);
+    add_outcome(*action.id, {slot, {}});
+  }
+
+  void refuse_action(const BundleRef& bundle, const ActionRef& action, ActionRefusal refusal) override {
+    add_outcome(*action.id, {touch_account(bundle.account), tl::unexpected(refusal)});
+  }
+
+  size_t get_max_stream_count(const BundleRef& bundle) override {
+    const Account& account = state_.accounts[bundle.account];
+    return compute_max_stream_count(account.key == bundle.signer, account.is_funded);
   }
 
   size_t get_waiting_weight(AccountIndex account) override {
@@ -202,20 +227,12 @@ class OrderApplier final : public ActionExecutor {
     if (!decision.result) outcome.refusal = decision.result.error();
   }
 
-  bool is_authorized(AccountIndex index, const PublicKey& signer) const {
-    const Account& account = state_.accounts[index];
-    return FixedBytesEqual()(account.key, signer) || account.find_trade_key(signer, state_.time_ms) != nullptr;
-  }
-
   bool has_expired(const Expiry& expiry) const { return expiry.time_ms < state_.time_ms; }
 
-  ActionResult decide_action(const ActionRef& action) {
-    if (has_expired(action.expiry)) return tl::unexpected(ActionRefusal::expired);
-    if (!std::holds_alternative<TradingAction>(action.body.operation) &&
-        state_.accounts[action.account].key != action.signer) {
+  ActionResult decide_action(const BundleRef& bundle, const AccountAction& body) {
+    if (!std::holds_alternative<TradingAction>(body.operation) && state_.accounts[bundle.account].key != bundle.signer)
       return tl::unexpected(ActionRefusal::trade_only_key);
-    }
-    return apply_operation(action.account, action.body.operation, is_id_keeping_stream(action.body.stream.id));
+    return apply_operation(bundle.account, body.operation, is_id_keeping_stream(body.stream.id));
   }
 
   ActionResult apply_operation(AccountIndex index, const AccountOperation& operation, bool keeps_hashed_ids) {
@@ -337,18 +354,18 @@ class OrderApplier final : public ActionExecutor {
   Height height_;
   uint32_t position_ = 0;           // of the next outcome
   uint32_t first_event_index_ = 0;  // of the next outcome
-  std::array<Lookup, batch_size> lookups_;
+  std::vector<PlaceOrder> atomic_orders_;  // A buffer for place_all_or_none().
   std::vector<UnassignedEvent> unassigned_events_;
   boost::unordered_flat_map<AccountId, uint32_t, FixedBytesHash> unregistered_slots_;
 };
 
 }  // namespace
 
-void apply_orders(StateData& state, std::span<const Deposit> deposits, OrderSequence orders, Effects& effects) {
+void apply_orders(StateData& state, std::span<const Deposit> deposits, std::span<const BundleSlots> bundles, Effects& effects) {
   OrderApplier applier(state, effects);
   for (const Deposit& deposit : deposits) applier.credit_deposit(deposit);
   state.exchange.update_marks();
-  applier.apply_orders(orders);
+  applier.apply_bundles(bundles);
   state.exchange.end_block();
   applier.collect_effects();
 }

@@ -1,4 +1,5 @@
-// Puts a block's orders in the order of their arrival ranks, and keeps the deferred ones for the next block.
+// Puts a block's bundles in the order of their arrival ranks, and keeps the deferred ones for the next block. A bundle
+// has the lowest rank of its slots, so no leader can split it.
 #pragma once
 
 #include "block_io/opened_block.hpp"
@@ -6,8 +7,11 @@
 
 namespace tuvalo::execution {
 
+// The slots of one bundle. It is valid if its first slot is, and each valid slot starts an action.
+using BundleSlots = std::span<const OpenedOrder>;
+
 struct SequencedOrders {
-  std::vector<const OpenedOrder*> sequence;  // into the block's orders and `inherited`
+  std::vector<BundleSlots> bundles;  // into the block's orders and `inherited`
   std::vector<OpenedOrder> inherited;
 };
 
@@ -17,9 +21,11 @@ class OrderSequencer {
   // Appends those that the deferred actions may open in the next block.
   void list_gaps(std::vector<StreamGap>& gaps) const;
 
-  TUVALO_FIELDS(deferred_)
+  void encode_to(Encoder& encoder) const;
+  void decode_from(Decoder& decoder);
 
  private:
+  // One for each slot with deferred_rank, since the next block ranks those.
   std::vector<OpenedOrder> deferred_;
 };
 

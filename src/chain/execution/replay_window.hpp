@@ -1,4 +1,4 @@
-// The ids of executed orders that have not expired yet. An id commits to its expiry height, so each lookup touches one
+// The first order ids of executed bundles that have not expired yet. An id commits to its expiry height, so each lookup touches one
 // small bucket, and expiry clears a bucket at once.
 #pragma once
 

@@ -57,7 +57,7 @@ Effects apply_block(StateData& state, Effects effects) {
   const std::vector<uint64_t> funding_times_ms = get_funding_times_ms(state.exchange);
   begin_block(state, effects);
   const std::vector<Deposit> deposits = apply_records(state, effects);
-  apply_orders(state, deposits, state.sequencer.sequence_orders(*effects.block).sequence, effects);
+  apply_orders(state, deposits, state.sequencer.sequence_orders(*effects.block).bundles, effects);
   report_funding(state.exchange, funding_times_ms, effects.public_result);
   end_block(state, effects);
   return effects;

@@ -56,9 +56,6 @@ void decode_state(Decoder& decoder, StateData& state);
 // The validator set that waits for its key.
 inline std::optional<protocol::PendingEpoch> find_pending_epoch(const StateData& state) { return state.pending_epoch; }
 
-// The orders that one block executes, in that order.
-using OrderSequence = std::span<const OpenedOrder* const>;
-
 // The steps of one block, in this order. Each reports to `effects`, whose `block` is set.
 
 // Moves to the block's height and epoch, pays fees and enacts due proposals.
@@ -66,7 +63,7 @@ void begin_block(StateData& state, Effects& effects);
 // Returns the deposits to traders' accounts that reached a quorum.
 std::vector<protocol::Deposit> apply_records(StateData& state, Effects& effects);
 // Applies the deposits and the orders, and ends the exchange's block.
-void apply_orders(StateData& state, std::span<const protocol::Deposit> deposits, OrderSequence orders,
+void apply_orders(StateData& state, std::span<const protocol::Deposit> deposits, std::span<const BundleSlots> bundles,
                   Effects& effects);
 // Publishes withdrawals, and fixes the next validator set when it is due.
 void end_block(StateData& state, Effects& effects);

@@ -1,6 +1,8 @@
 #include "execution/stream_table.hpp"
 
 #include <algorithm>
+#include <boost/container/small_vector.hpp>
+#include <functional>
 
 #include "execution/fixed_bytes_equal.hpp"
 #include "protocol/limits.hpp"
@@ -20,16 +22,10 @@ constexpr Money balance_per_waiting_weight{10 * micro_usd_per_usd};
 constexpr size_t max_waiting_weight = max_waiting_action_count / 2;
 // The memory of an idle account's streams is freed within this many blocks.
 constexpr size_t sweep_blocks = 1024;
+// Earlier formats of the state hold single actions.
+constexpr uint32_t first_bundle_format = 4;
 
 constexpr auto get_stream_key = [](const auto& stream) { return std::tie(stream.id, stream.signer); };
-
-void refuse_unless_cancel(const ActionRef& action, ActionRefusal refusal, ActionExecutor& executor) {
-  if (is_named_cancel(action.body.operation)) {
-    executor.execute_action(action, false);
-  } else {
-    executor.refuse_action(action, refusal);
-  }
-}
 
 }  // namespace
 
@@ -50,16 +46,31 @@ void StreamTable::prefetch_streams(AccountIndex account) const {
   __builtin_prefetch(reinterpret_cast<const char*>(&stream + 1) - 1);
 }
 
-void StreamTable::add_action(const ActionRef& action, ActionExecutor& executor) {
-  const StreamPosition& position = action.body.stream;
-  Stream* stream = find_or_open_stream(action, executor);
-  if (stream == nullptr) return refuse_unless_cancel(action, ActionRefusal::too_many_streams, executor);
-  if (position.sequence <= stream->passed_sequence || stream->waiting.contains(position.sequence)) {
-    return refuse_unless_cancel(action, ActionRefusal::skipped, executor);
-  }
-  if (position.sequence - 1 > stream->passed_sequence) return add_early_action(*stream, action, executor);
-  execute_next(*stream, action, false, executor);
-  if (!stream->waiting.empty()) advance_stream(action.account, *stream, position.sequence, executor);
+bool StreamTable::WaitingBundle::has_only_cancels() const {
+  return std::ranges::all_of(actions, [](const WaitingAction& action) { return action.cancel_result.has_value(); });
+}
+
+void StreamTable::WaitingBundle::decode_from(Decoder& decoder) {
+  if (decoder.get_format_version() >= first_bundle_format) return decoder.read(expiry, deadline, is_atomic, actions);
+  WaitingAction& action = actions.emplace_back();
+  decoder.read(action.id, expiry, action.body, deadline, action.cancel_result);
+}
+
+bool StreamTable::Stream::has_used_sequence(uint64_t first, uint64_t last) const {
+  if (first <= passed_sequence) return true;
+  const auto next = waiting.upper_bound(last);
+  return next != waiting.begin() && std::prev(next)->second->actions.back().body.stream.sequence >= first;
+}
+
+void StreamTable::add_bundle(const BundleRef& bundle, ActionExecutor& executor) {
+  const uint64_t first_sequence = bundle.get_first_position().sequence;
+  Stream* stream = find_or_open_stream(bundle, executor);
+  if (stream == nullptr) return refuse_bundle(bundle, ActionRefusal::too_many_streams, executor);
+  if (stream->has_used_sequence(first_sequence, bundle.get_last_sequence()))
+    return refuse_bundle(bundle, ActionRefusal::skipped, executor);
+  if (first_sequence - 1 > stream->passed_sequence) return add_early_bundle(*stream, bundle, executor);
+  execute_next(*stream, bundle, executor);
+  if (!stream->waiting.empty()) advance_stream(bundle.account, *stream, first_sequence, executor);
 }
 
 // An action that was signed before the stream's last one expires within max_expiry_blocks of that one's execution.
@@ -69,69 +80,69 @@ void StreamTable::erase_expired_streams(AccountStreams& account) const {
   std::erase_if(account.streams, [&](const Stream& stream) { return has_expired(stream); });
 }
 
-StreamTable::Stream* StreamTable::find_or_open_stream(const ActionRef& action, ActionExecutor& executor) {
-  if (action.account >= accounts_.size()) accounts_.resize(action.account + 1);
-  std::vector<Stream>& streams = accounts_[action.account].streams;
-  const uint64_t id = action.body.stream.id;
+StreamTable::Stream* StreamTable::find_or_open_stream(const BundleRef& bundle, ActionExecutor& executor) {
+  if (bundle.account >= accounts_.size()) accounts_.resize(bundle.account + 1);
+  std::vector<Stream>& streams = accounts_[bundle.account].streams;
+  const uint64_t id = bundle.get_first_position().id;
   auto found = std::ranges::lower_bound(streams, id, {}, &Stream::id);
   for (; found != streams.end() && found->id == id; ++found) {
-    if (FixedBytesEqual()(found->signer, action.signer) && !has_expired(*found)) return &*found;
+    if (FixedBytesEqual()(found->signer, bundle.signer) && !has_expired(*found)) return &*found;
   }
-  erase_expired_streams(accounts_[action.account]);
+  erase_expired_streams(accounts_[bundle.account]);
   // Evicting a stream instead would let its earlier actions execute after its later ones.
-  if (streams.size() >= executor.get_max_stream_count(action)) return nullptr;
-  Stream stream{.id = id, .signer = action.signer, .last_height = height_};
+  if (streams.size() >= executor.get_max_stream_count(bundle)) return nullptr;
+  Stream stream{.id = id, .signer = bundle.signer, .last_height = height_};
   found = std::ranges::lower_bound(streams, get_stream_key(stream), {}, get_stream_key);
   return &*streams.insert(found, std::move(stream));
 }
 
-void StreamTable::execute_next(Stream& stream, const ActionRef& action, bool has_waited, ActionExecutor& executor) {
-  const StreamPosition& position = action.body.stream;
-  const bool has_predecessor = stream.has_taken_effect && stream.passed_sequence == position.sequence - 1;
-  const bool is_refused = position.requires_predecessor && !has_predecessor && !is_named_cancel(action.body.operation);
-  if (is_refused) executor.refuse_action(action, ActionRefusal::predecessor_failed);
-  stream.has_taken_effect = !is_refused && executor.execute_action(action, has_waited);
-  stream.passed_sequence = position.sequence;
+void StreamTable::execute_next(Stream& stream, const BundleRef& bundle, ActionExecutor& executor) {
+  const bool has_predecessor =
+      stream.has_taken_effect && stream.passed_sequence == bundle.get_first_position().sequence - 1;
+  stream.has_taken_effect = execute_bundle(bundle, has_predecessor, executor);
+  stream.passed_sequence = bundle.get_last_sequence();
   stream.last_height = height_;
 }
 
-void StreamTable::add_early_action(Stream& stream, const ActionRef& action, ActionExecutor& executor) {
-  const StreamPosition& position = action.body.stream;
-  const bool is_cancel = is_named_cancel(action.body.operation);
+void StreamTable::add_early_bundle(Stream& stream, const BundleRef& bundle, ActionExecutor& executor) {
+  const StreamPosition& position = bundle.get_first_position();
+  const auto is_cancel = [](const ActionRef& action) { return is_named_cancel(action.body->operation); };
+  const bool has_only_cancels = std::ranges::all_of(bundle.actions, is_cancel);
   if (position.awaited_count < UINT16_MAX) {
-    advance_stream(action.account, stream, position.sequence - 1 - position.awaited_count, executor);
+    advance_stream(bundle.account, stream, position.sequence - 1 - position.awaited_count, executor);
   }
-  new_gaps_.push_back(
-      {action.body.account, stream.signer, stream.id, is_cancel ? stream.passed_sequence + 1 : position.sequence});
+  new_gaps_.push_back({bundle.actions.front().body->account, stream.signer, stream.id,
+                       has_only_cancels ? stream.passed_sequence + 1 : position.sequence});
   if (stream.passed_sequence == position.sequence - 1) {
-    execute_next(stream, action, false, executor);
-    return advance_stream(action.account, stream, position.sequence, executor);
+    execute_next(stream, bundle, executor);
+    return advance_stream(bundle.account, stream, position.sequence, executor);
   }
 
   // Clients report an action as dropped once its expiry height has passed, so it never waits beyond that.
-  WaitingAction entry{action.id, action.expiry, action.body,
-                      std::min(height_ + max_stream_wait_blocks, action.expiry.height)};
-  if (is_cancel) {
-    entry.cancel_result = executor.execute_action(action, false);
-    entry.deadline = std::max(entry.deadline, height_ + default_expiry_blocks);
+  const Height deadline = has_only_cancels ? height_ + default_expiry_blocks
+                                           : std::min(height_ + max_stream_wait_blocks, bundle.expiry.height);
+  WaitingBundle entry{bundle.expiry, deadline, bundle.is_atomic};
+  entry.actions.reserve(bundle.actions.size());
+  for (const ActionRef& action : bundle.actions) {
+    entry.actions.push_back({*action.id, *action.body});
+    if (is_cancel(action)) entry.actions.back().cancel_result = executor.execute_action(bundle, action);
   }
   stream.last_height = height_;
-  stream.waiting.emplace(position.sequence, std::make_shared<const WaitingAction>(entry));
-  ++waiting_count_;
-  if (accounts_[action.account].waiting_count++ == 0) waiting_accounts_.insert(action.account);
+  stream.waiting.emplace(position.sequence, std::make_shared<const WaitingBundle>(std::move(entry)));
+  waiting_count_ += bundle.actions.size();
+  if (accounts_[bundle.account].waiting_count == 0) waiting_accounts_.insert(bundle.account);
+  accounts_[bundle.account].waiting_count += bundle.actions.size();
 }
 
 void StreamTable::advance_stream(AccountIndex account, Stream& stream, uint64_t sequence, ActionExecutor& executor) {
   while (!stream.waiting.empty() && stream.waiting.begin()->first - 1 <= std::max(sequence, stream.passed_sequence)) {
     const auto node = stream.waiting.extract(stream.waiting.begin());
-    const WaitingAction& entry = *node.mapped();
-    subtract_waiting_count(account, 1);
-    if (entry.cancel_result) {
-      stream.passed_sequence = node.key();
-      stream.has_taken_effect = *entry.cancel_result;
-    } else {
-      execute_next(stream, {account, entry.id, stream.signer, entry.expiry, entry.body}, true, executor);
-    }
+    const WaitingBundle& entry = *node.mapped();
+    subtract_waiting_count(account, entry.actions.size());
+    boost::container::small_vector<ActionRef, 32> actions;
+    for (const auto& [id, body, cancel_result] : entry.actions) actions.push_back({&id, &body, {}, cancel_result});
+    execute_next(stream, {account, stream.signer, entry.expiry, {actions.data(), actions.size()}, entry.is_atomic, true},
+                 executor);
   }
   if (stream.passed_sequence < sequence) {
     stream.passed_sequence = sequence;
@@ -140,23 +151,28 @@ void StreamTable::advance_stream(AccountIndex account, Stream& stream, uint64_t 
   stream.last_height = height_;
 }
 
+void StreamTable::erase_waiting_bundles(AccountIndex account, Stream& stream, const auto& predicate) {
+  absl::erase_if(stream.waiting, [&](const auto& entry) {
+    if (!predicate(*entry.second)) return false;
+    subtract_waiting_count(account, entry.second->actions.size());
+    return true;
+  });
+}
+
 void StreamTable::release_due_actions(AccountIndex account, Height max_deadline, ActionExecutor& executor) {
-  const auto is_due = [&](const auto& entry) { return entry.second->deadline <= max_deadline; };
+  const auto is_due = [&](const WaitingBundle& bundle) { return bundle.deadline <= max_deadline; };
   for (Stream& stream : accounts_[account].streams) {
     const auto last_due = std::find_if(stream.waiting.rbegin(), stream.waiting.rend(), [&](const auto& entry) {
-      return is_due(entry) && !entry.second->cancel_result;
+      return is_due(*entry.second) && !entry.second->has_only_cancels();
     });
     if (last_due != stream.waiting.rend()) advance_stream(account, stream, last_due->first, executor);
-    subtract_waiting_count(account, absl::erase_if(stream.waiting, is_due));
+    erase_waiting_bundles(account, stream, is_due);
   }
 }
 
 void StreamTable::forget_cancels(AccountIndex account) {
-  for (Stream& stream : accounts_[account].streams) {
-    subtract_waiting_count(account, absl::erase_if(stream.waiting, [](const auto& entry) {
-                             return entry.second->cancel_result.has_value();
-                           }));
-  }
+  for (Stream& stream : accounts_[account].streams)
+    erase_waiting_bundles(account, stream, std::mem_fn(&WaitingBundle::has_only_cancels));
 }
 
 void StreamTable::release_excess_actions(ActionExecutor& executor) {
@@ -217,11 +233,12 @@ void StreamTable::decode_from(Decoder& decoder) {
     for (const Stream& stream : streams) {
       if (has_expired(stream)) decoder.fail("a stream has expired");
       for (const auto& [sequence, entry] : stream.waiting) {
-        if (sequence != entry->body.stream.sequence || sequence == 0 || sequence - 1 <= stream.passed_sequence) {
-          decoder.fail("a waiting action follows no gap");
+        if (entry->actions.empty() || sequence != entry->actions.front().body.stream.sequence || sequence == 0 ||
+            sequence - 1 <= stream.passed_sequence) {
+          decoder.fail("a waiting bundle follows no gap");
         }
+        waiting_count += entry->actions.size();
       }
-      waiting_count += stream.waiting.size();
     }
     if (waiting_count > 0) waiting_accounts_.insert(static_cast<AccountIndex>(accounts_.size()));
     waiting_count_ += waiting_count;

@@ -1,4 +1,4 @@
-// Puts each stream's actions in ascending sequence, whichever lanes and blocks carry them. It only delays or refuses:
+// Puts each stream's bundles in ascending sequence, whichever lanes and blocks carry them. It only delays or refuses:
 // no action executes before its own first copy arrives. docs/execution.md has the rules.
 #pragma once
 
@@ -8,8 +8,7 @@
 #include <vector>
 
 #include "block_io/stream_gap.hpp"
-#include "exchange/exchange.hpp"
-#include "protocol/account_update.hpp"
+#include "execution/bundle_execution.hpp"
 
 namespace tuvalo::execution {
 
@@ -19,39 +18,19 @@ inline constexpr size_t max_waiting_action_count = 131'072;
 
 // The account key may open twice as many streams, so trade keys cannot keep it from revoking them.
 size_t compute_max_stream_count(bool is_account_key, bool is_funded);
-// Past max_waiting_action_count, the accounts with the most waiting actions per unit of weight forget their executed
+// Past max_waiting_action_count, the accounts with the most waiting actions per unit of weight forget their bundles of executed
 // cancels. They skip no gap, because a skipped action may be promised. The other waiting actions are those of the last
 // max_stream_wait_blocks blocks.
 size_t compute_waiting_weight(bool is_funded, protocol::Money balance);
 
-// An action whose signer was authorized for `account` on arrival.
-struct ActionRef {
-  exchange::AccountIndex account;
-  const protocol::OrderId& id;
-  const protocol::PublicKey& signer;
-  const protocol::Expiry& expiry;
-  const protocol::AccountAction& body;
-};
-
-// Each action that enters the table reaches exactly one of execute_action() and refuse_action().
-class ActionExecutor {
- public:
-  virtual ~ActionExecutor() = default;
-  // Returns whether the action took effect.
-  virtual bool execute_action(const ActionRef& action, bool has_waited) = 0;
-  virtual void refuse_action(const ActionRef& action, protocol::ActionRefusal refusal) = 0;
-  virtual size_t get_max_stream_count(const ActionRef& action) = 0;
-  virtual size_t get_waiting_weight(exchange::AccountIndex account) = 0;
-};
-
 class StreamTable {
  public:
   void begin_block(protocol::Height height) { height_ = height; }
-  // Executes, refuses or keeps `action`, which must have a stream position, and executes the actions that it releases.
-  void add_action(const ActionRef& action, ActionExecutor& executor);
+  // Executes, refuses or keeps `bundle`, which must be in a stream, and executes the bundles that it releases.
+  void add_bundle(const BundleRef& bundle, ActionExecutor& executor);
   // Executes the actions whose wait ends with this block.
   void end_block(ActionExecutor& executor);
-  // The gaps that add_action() has met since the last call.
+  // The gaps that add_bundle() has met since the last call.
   std::vector<StreamGap> take_new_gaps() { return std::exchange(new_gaps_, {}); }
   // Appends one per stream of the account, which covers all its gaps.
   void list_gaps(exchange::AccountIndex index, const protocol::AccountId& account, std::vector<StreamGap>& gaps) const;
@@ -70,12 +49,21 @@ class StreamTable {
  private:
   struct WaitingAction {
     protocol::OrderId id{};
-    protocol::Expiry expiry;
     protocol::AccountAction body;
-    protocol::Height deadline;
     // Present for a named cancel, which has executed and only occupies its sequence: whether it took effect.
     std::optional<bool> cancel_result;
-    TUVALO_FIELDS(id, expiry, body, deadline, cancel_result)
+    TUVALO_FIELDS(id, body, cancel_result)
+  };
+
+  struct WaitingBundle {
+    protocol::Expiry expiry;
+    protocol::Height deadline;
+    bool is_atomic = false;
+    std::vector<WaitingAction> actions;  // not empty
+
+    bool has_only_cancels() const;
+    void encode_to(Encoder& encoder) const { encoder.write(expiry, deadline, is_atomic, actions); }
+    void decode_from(Decoder& decoder);
   };
 
   struct Stream {
@@ -84,9 +72,12 @@ class StreamTable {
     uint64_t passed_sequence = 0;   // No action up to it will execute, apart from named cancels.
     bool has_taken_effect = false;  // The action at `passed_sequence`.
     protocol::Height last_height;
-    // By sequence, all above `passed_sequence` + 1. The values are pointers, so that a search reads few cache lines.
-    absl::btree_map<uint64_t, std::shared_ptr<const WaitingAction>> waiting;
+    // By first sequence, all above `passed_sequence` + 1. The values are pointers, so that a search reads few cache lines.
+    absl::btree_map<uint64_t, std::shared_ptr<const WaitingBundle>> waiting;
     TUVALO_FIELDS(id, signer, passed_sequence, has_taken_effect, last_height, waiting)
+
+    // Whether the stream has passed one of the sequences from `first` to `last`, or holds it.
+    bool has_used_sequence(uint64_t first, uint64_t last) const;
   };
 
   struct AccountStreams {
@@ -98,12 +89,13 @@ class StreamTable {
   bool has_expired(const Stream& stream) const;
   void erase_expired_streams(AccountStreams& account) const;
   // Null if the account is at its limit.
-  Stream* find_or_open_stream(const ActionRef& action, ActionExecutor& executor);
-  void execute_next(Stream& stream, const ActionRef& action, bool has_waited, ActionExecutor& executor);
-  void add_early_action(Stream& stream, const ActionRef& action, ActionExecutor& executor);
+  Stream* find_or_open_stream(const BundleRef& bundle, ActionExecutor& executor);
+  void execute_next(Stream& stream, const BundleRef& bundle, ActionExecutor& executor);
+  void add_early_bundle(Stream& stream, const BundleRef& bundle, ActionExecutor& executor);
   // Skips the gaps up to `sequence`, and executes the waiting actions that then follow no gap.
   void advance_stream(exchange::AccountIndex account, Stream& stream, uint64_t sequence, ActionExecutor& executor);
   void release_due_actions(exchange::AccountIndex account, protocol::Height max_deadline, ActionExecutor& executor);
+  void erase_waiting_bundles(exchange::AccountIndex account, Stream& stream, const auto& predicate);
   void forget_cancels(exchange::AccountIndex account);
   void release_excess_actions(ActionExecutor& executor);
   void subtract_waiting_count(exchange::AccountIndex account, size_t count);

@@ -206,12 +206,15 @@ TEST_F(StreamsTest, AWithdrawalToTheZeroAddressIsRefused) {
 
 class RecordingExecutor : public ActionExecutor {
  public:
-  bool execute_action(const ActionRef& action, bool /*has_waited*/) override {
-    sequences[action.account].push_back(action.body.stream.sequence);
+  bool execute_action(const BundleRef& bundle, const ActionRef& action) override {
+    sequences[bundle.account].push_back(action.body->stream.sequence);
     return true;
   }
-  void refuse_action(const ActionRef& /*action*/, ActionRefusal refusal) override { refusals.push_back(refusal); }
-  size_t get_max_stream_count(const ActionRef& /*action*/) override { return 1; }
+  bool place_all_or_none(const BundleRef& /*bundle*/, std::span<const ActionRef> /*orders*/) override { return false; }
+  void refuse_action(const BundleRef& /*bundle*/, const ActionRef& /*action*/, ActionRefusal refusal) override {
+    refusals.push_back(refusal);
+  }
+  size_t get_max_stream_count(const BundleRef& /*bundle*/) override { return 1; }
   // Account 2 is unfunded.
   size_t get_waiting_weight(exchange::AccountIndex account) override {
     return account == 2 ? compute_waiting_weight(false, {}) : compute_waiting_weight(true, to_usd(1'000'000));
@@ -225,7 +228,9 @@ TEST(StreamTable, AFullTableForgetsCancelsAndSkipsNoGap) {
   StreamTable table;
   RecordingExecutor executor;
   const auto add_action = [&](exchange::AccountIndex account, const TradingAction& action, uint64_t sequence) {
-    table.add_action({account, {}, {}, {Height(10), UINT64_MAX}, {{}, action, make_position(sequence)}}, executor);
+    const OrderId id{};
+    const AccountAction body{{}, action, make_position(sequence)};
+    table.add_bundle({account, {}, {Height(10), UINT64_MAX}, std::array{ActionRef{&id, &body}}}, executor);
   };
   table.begin_block(Height(1));
   for (uint64_t sequence = 2; sequence <= max_waiting_action_count + 2; ++sequence)

@@ -141,6 +141,11 @@ constexpr bool closes_whole_position(const PlaceOrder& order) {
   return order.size.value == 0 && order.reduce_only && order.trigger != TriggerType::none;
 }
 
+// Whether placing the order can do nothing but add it to a book.
+constexpr bool is_passive(const PlaceOrder& order) {
+  return order.time_in_force == TimeInForce::post_only && order.trigger == TriggerType::none;
+}
+
 struct CancelOrder {
   ClientOrderId client_order_id = 0;
   MarketId market = 0;

@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <functional>
 #include <numeric>
+#include <span>
 
 #include "reference/state.hpp"
 
@@ -29,6 +30,10 @@ class Model {
   Refusal withdraw(AccountIndex account, int64_t amount);
   void take_collected_fees();
   Refusal apply(AccountIndex account, const protocol::TradingAction& action);
+  // Returns the index and the refusal of the first refused order, and then places none. They must be post-only.
+  std::optional<std::pair<size_t, TradingRefusal>> place_all_or_none(AccountIndex account,
+                                                                     std::span<const PlaceOrder> orders);
+  bool is_resting(AccountIndex account, const protocol::CancelOrder& cancel) const;
 
   // Without positions.
   protocol::AccountView get_view(AccountIndex account) const;
@@ -108,6 +113,7 @@ class Model {
   PlaceOrder to_limit_order(const PlaceOrder& order) const;
   void enter(AccountIndex account, PlaceOrder order, int64_t filled);
   Refusal enter_new(AccountIndex account, const PlaceOrder& order, const std::optional<protocol::TradingEvent>& event);
+  Refusal accept_order(AccountIndex account, const PlaceOrder& action);
   Refusal act(AccountIndex account, const PlaceOrder& action);
   Refusal act(AccountIndex account, const protocol::CancelOrder& action);
   Refusal act(AccountIndex account, const protocol::ModifyOrder& action);

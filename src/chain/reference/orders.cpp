@@ -147,20 +147,45 @@ Refusal Model::enter_new(AccountIndex account, const PlaceOrder& order, const st
   return std::nullopt;
 }
 
-Refusal Model::act(AccountIndex account, const PlaceOrder& action) {
+// Leaves the id unused.
+Refusal Model::accept_order(AccountIndex account, const PlaceOrder& action) {
   if (const Refusal refusal = check_fields(action)) return refusal;
   const ClientOrderId id = action.client_order_id;
   if (const Refusal refusal = check_id(account, id)) return refusal;
   if (has_switch_fired(account, action)) return TradingRefusal::dead_man_switch_fired;
-  if (action.trigger == TriggerType::none) {
-    if (must_wait(action)) return TradingRefusal::liquidation_pending;
-    if (const Refusal refusal = enter_new(account, action, OrderAcceptedEvent{action})) return refusal;
-  } else if (const Refusal refusal = add_trigger(account, action)) {
-    return refusal;
-  }
-  use_id(account, id);
+  if (action.trigger != TriggerType::none) return add_trigger(account, action);
+  if (must_wait(action)) return TradingRefusal::liquidation_pending;
+  return enter_new(account, action, OrderAcceptedEvent{action});
+}
+
+Refusal Model::act(AccountIndex account, const PlaceOrder& action) {
+  if (const Refusal refusal = accept_order(account, action)) return refusal;
+  use_id(account, action.client_order_id);
   ++bulk_cancels_left_;
   return std::nullopt;
+}
+
+std::optional<std::pair<size_t, TradingRefusal>> Model::place_all_or_none(AccountIndex account,
+                                                                          std::span<const PlaceOrder> orders) {
+  record_free_margin(account);
+  for (size_t index = 0; index < orders.size(); ++index) {
+    const PlaceOrder& order = orders[index];
+    const Refusal refusal = order.market < listings_.size() ? accept_order(account, order) : TradingRefusal::unknown_market;
+    if (!refusal) continue;
+    for (const PlaceOrder& accepted : orders.first(index)) {
+      erase_order(account, accepted.client_order_id);
+      events.pop_back();
+    }
+    return std::pair(index, *refusal);
+  }
+  for (const PlaceOrder& order : orders) use_id(account, order.client_order_id);
+  bulk_cancels_left_ += std::ssize(orders);
+  return std::nullopt;
+}
+
+bool Model::is_resting(AccountIndex account, const CancelOrder& cancel) const {
+  const OpenOrder* open = find_order(account, cancel.client_order_id);
+  return open != nullptr && open->order.market == cancel.market && !is_trigger(open->order);
 }
 
 Refusal Model::act(AccountIndex account, const CancelOrder& action) {

@@ -197,6 +197,8 @@ const ActionRefusal = enumeration(
   "predecessor_failed",
   "too_many_streams",
   "invalid_destination",
+  "bundle_failed",
+  "invalid_atomic_bundle",
 );
 const Refusal = union({ trading: struct({ reason: TradingRefusal }), action: struct({ reason: ActionRefusal }) });
 export type RefusalReason = Infer<typeof Refusal>["reason"];
