@@ -22,6 +22,11 @@ std::set<MarketId> list_filled_markets(const std::vector<TradingEvent>& events) 
   return markets;
 }
 
+template <class Action>
+const Action* find_action(const ExecutedOrder& order) {
+  return order.action ? std::get_if<Action>(std::get_if<TradingAction>(&*order.action)) : nullptr;
+}
+
 }  // namespace
 
 BlockReplayer::BlockReplayer(const Genesis& genesis, const InitialAccounts& accounts)
@@ -117,13 +122,70 @@ std::optional<Refusal> BlockReplayer::apply_operation(const ExecutedOrder& order
   return model_.apply(account, *action);
 }
 
-void BlockReplayer::apply_order(const ExecutedOrder& order, uint64_t time_ms) {
+// Each has its outcome and its event at its position all the same.
+void BlockReplayer::apply_resting_cancels(std::span<const ExecutedOrder> orders, uint64_t time_ms) {
+  for (const ExecutedOrder& order : orders) {
+    const auto* cancel = find_action<protocol::CancelOrder>(order);
+    const reference::AccountIndex account = account_indexes_[order.trader];
+    if (cancel == nullptr || time_ms > order.expiry_time_ms || !model_.is_resting(account, *cancel)) continue;
+    model_.apply(account, *cancel);
+    early_cancel_events_.emplace(&order, model_.events.at(0).event);
+    model_.events.clear();
+  }
+}
+
+// The outcome gets the model's events.
+void BlockReplayer::add_outcome(const ExecutedOrder& order, const std::optional<Refusal>& refusal) {
   ExpectedUpdate& expected = get_expected_update(order.trader);
   const auto first_event_index = static_cast<uint32_t>(expected.events.size());
-  const std::optional<Refusal> refusal = apply_operation(order, time_ms);
   collect_events();
   expected.outcomes.push_back({order.id, order.position, refusal, first_event_index,
                                static_cast<uint32_t>(expected.events.size()) - first_event_index});
+}
+
+void BlockReplayer::apply_order(const ExecutedOrder& order, uint64_t time_ms) {
+  if (const auto early = early_cancel_events_.find(&order); early != early_cancel_events_.end()) {
+    model_.events.push_back({account_indexes_[order.trader], early->second});
+    return add_outcome(order, std::nullopt);
+  }
+  const std::optional<Refusal> refusal = apply_operation(order, time_ms);
+  if (refusal && order.atomic_bundle_id && find_action<protocol::CancelOrder>(order) != nullptr)
+    failed_bundle_ids_.insert(*order.atomic_bundle_id);
+  add_outcome(order, refusal);
+}
+
+size_t BlockReplayer::apply_next_orders(std::span<const ExecutedOrder> orders, uint64_t time_ms) {
+  const ExecutedOrder& first = orders.front();
+  if (!first.atomic_bundle_id || find_action<protocol::CancelOrder>(first) != nullptr ||
+      first.reported_refusal == Refusal(ActionRefusal::skipped)) {
+    apply_order(first, time_ms);
+    return 1;
+  }
+  std::vector<PlaceOrder> placements;
+  for (const ExecutedOrder& order : orders) {
+    if (order.atomic_bundle_id != first.atomic_bundle_id) break;
+    const auto* placement = find_action<PlaceOrder>(order);
+    if (placement == nullptr || !is_passive(*placement))
+      throw std::runtime_error("a history holds an invalid atomic bundle, which is not modelled");
+    placements.push_back(*placement);
+  }
+  orders = orders.first(placements.size());
+  const reference::AccountIndex account = account_indexes_[first.trader];
+  const bool has_failed_cancel = failed_bundle_ids_.erase(*first.atomic_bundle_id) != 0;
+  if (has_failed_cancel || time_ms > first.expiry_time_ms) {
+    for (const ExecutedOrder& order : orders)
+      add_outcome(order, has_failed_cancel ? ActionRefusal::bundle_failed : ActionRefusal::expired);
+    return orders.size();
+  }
+  const auto failure = model_.place_all_or_none(account, placements);
+  const auto events = std::exchange(model_.events, {});
+  for (size_t index = 0; index < orders.size(); ++index) {
+    std::optional<Refusal> refusal;
+    if (failure) refusal = index == failure->first ? Refusal(failure->second) : ActionRefusal::bundle_failed;
+    if (!failure) model_.events.push_back(events.at(index));
+    add_outcome(orders[index], refusal);
+  }
+  return orders.size();
 }
 
 Objection BlockReplayer::compare_update(TraderIndex trader, const AccountUpdate& update) {
@@ -165,7 +227,9 @@ Objection BlockReplayer::replay_block(const PublishedResult& result, std::span<c
   if (Objection objection = apply_deposits(updates)) return objection;
   model_.update_marks();
   collect_events();
-  for (const ExecutedOrder& order : orders) apply_order(order, result.block.time_ms);
+  early_cancel_events_.clear();
+  if (result.block.version > protocol::last_frozen_version) apply_resting_cancels(orders, result.block.time_ms);
+  while (!orders.empty()) orders = orders.subspan(apply_next_orders(orders, result.block.time_ms));
   model_.end_block();
   collect_events();
 

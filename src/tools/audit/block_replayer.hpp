@@ -46,7 +46,11 @@ class BlockReplayer {
   Objection apply_deposits(std::span<const UpdateRecord* const> updates);
   std::optional<Refusal> apply_withdrawal(const ExecutedOrder& order, const Withdraw& request);
   std::optional<Refusal> apply_operation(const ExecutedOrder& order, uint64_t time_ms);
+  void apply_resting_cancels(std::span<const ExecutedOrder> orders, uint64_t time_ms);
+  void add_outcome(const ExecutedOrder& order, const std::optional<Refusal>& refusal);
   void apply_order(const ExecutedOrder& order, uint64_t time_ms);
+  // Applies the first of `orders`, with the rest of its bundle if that is atomic. Returns how many it has applied.
+  size_t apply_next_orders(std::span<const ExecutedOrder> orders, uint64_t time_ms);
   Objection compare_update(TraderIndex trader, const AccountUpdate& update);
 
   reference::Model model_;
@@ -54,9 +58,12 @@ class BlockReplayer {
   std::vector<TraderIndex> traders_;                      // By account.
   std::vector<uint64_t> fill_counts_;                     // By trader, of the fills that have numbers.
   std::multiset<std::pair<TraderIndex, int64_t>> requested_deposits_;
+  // The atomic bundles with a refused cancel. The cancels of a bundle that waits are in an earlier block than its orders.
+  std::set<Hash> failed_bundle_ids_;
 
   // Of the current block.
   bool has_fill_numbers_ = false;
+  boost::unordered_flat_map<const ExecutedOrder*, TradingEvent> early_cancel_events_;
   std::vector<ExpectedUpdate> expected_updates_;  // By trader.
   std::vector<TraderIndex> updated_traders_;
 };

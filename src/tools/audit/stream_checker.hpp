@@ -28,6 +28,7 @@ struct ExecutedOrder {
   Arrival arrival{};             // Zero if the bodies are pruned.
   Arrival deadline{};            // No envelope that arrives after this may execute before the order.
   bool may_have_waited = false;  // For a predecessor that was missing at the start of the block.
+  std::optional<Hash> atomic_bundle_id{};
 };
 
 // Of an action after a gap. Its expiry height ends the wait too.

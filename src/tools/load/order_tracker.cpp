@@ -56,15 +56,29 @@ Statistics OrderTracker::finish() {
   return std::move(statistics_);
 }
 
+bool OrderTracker::names_earlier_order(const Order& order, const protocol::AccountUpdate& update) {
+  const auto* cancel = std::get_if<protocol::CancelOrder>(std::get_if<protocol::TradingAction>(&order.action));
+  if (cancel == nullptr) return false;
+  if (const std::pair key(update.account, update.height); std::exchange(indexed_update_, key) != key) {
+    accepted_ids_.clear();
+    for (const protocol::TradingEvent& event : update.events) {
+      if (const auto* accepted = std::get_if<protocol::OrderAcceptedEvent>(&event))
+        accepted_ids_.push_back(accepted->order.client_order_id);
+    }
+    std::ranges::sort(accepted_ids_);
+  }
+  return !std::ranges::binary_search(accepted_ids_, cancel->client_order_id);
+}
+
 void OrderTracker::resolve_saved_orders(size_t max_count) {
   std::vector<ExecutionSample> samples;
   samples.reserve(std::min(max_count, saved_orders_.size()));
   for (size_t count = 0; count < max_count && !saved_orders_.empty(); ++count, saved_orders_.pop_front()) {
-    const auto& [tag, height, position, time] = saved_orders_.front();
+    const auto& [tag, height, position, time, is_earlier] = saved_orders_.front();
     Order& order = get_order(tag);
     order.saved_height = height;
     samples.push_back({order.send_time, height, position, order.origin.client_id,
-                       order.sequencing && protocol::is_named_cancel(order.action)});
+                       order.sequencing && protocol::is_named_cancel(order.action), is_earlier});
     resolve_order(tag, Resolution::finalized, time);
   }
   priority_.add_samples(std::move(samples));
@@ -139,7 +153,7 @@ void OrderTracker::on_refused(const client::OrderRef& order, protocol::Admission
 
 void OrderTracker::on_saved(const client::OrderRef& order, const client::Saved& saved) {
   if (saved_orders_.empty()) post_saved_orders();
-  saved_orders_.push_back({order.tag, saved.header.height, saved.outcome.position, get_elapsed()});
+  saved_orders_.push_back({order.tag, saved.header.height, saved.outcome.position, get_elapsed(), names_earlier_order(get_order(order.tag), saved.update)});
 }
 
 void OrderTracker::on_dropped(const client::OrderRef& order) {

@@ -83,11 +83,13 @@ class OrderTracker final : public client::Listener {
     protocol::Height height;
     uint32_t position = 0;
     Duration time{};
+    bool names_earlier_order = false;
   };
 
   Duration get_elapsed() const { return clock_.get_now() - start_time_; }
   Order& get_order(uint64_t tag) { return slots_.at(tag).value(); }
   uint64_t find_free_tag();
+  bool names_earlier_order(const Order& order, const protocol::AccountUpdate& update);
   void resolve_saved_orders(size_t max_count);
   void post_saved_orders();
   void resolve_order(uint64_t tag, Resolution resolution, Duration time);
@@ -104,6 +106,8 @@ class OrderTracker final : public client::Listener {
   size_t used_slot_count_ = 0;
   uint64_t next_tag_ = 0;
   std::deque<SavedOrder> saved_orders_;  // Not recorded yet. While there are any, a task is posted.
+  std::pair<protocol::AccountId, protocol::Height> indexed_update_;
+  std::vector<protocol::ClientOrderId> accepted_ids_;  // Ascending, of the orders that `indexed_update_` accepts.
   ResultRecord last_result_;
   Statistics statistics_;
   TrackerProgress progress_;

@@ -35,8 +35,13 @@ void PriorityMonitor::count_pairs(std::vector<ExecutionSample>& samples) {
     while (second != samples.end() && second->client_id == first->client_id) ++second;
     const auto later = first->client_id != cancel.client_id ? first : second;
     if (later == samples.end()) continue;
+    const bool is_inverted = later->height == cancel.height
+                                 ? !cancel.names_earlier_order && later->position < cancel.position
+                                 : later->height < cancel.height;
     ++counts_.pair_count;
-    counts_.inverted_count += std::pair(later->height, later->position) < std::pair(cancel.height, cancel.position);
+    counts_.inverted_count += is_inverted;
+    counts_.resting_pair_count += cancel.names_earlier_order;
+    counts_.resting_inverted_count += cancel.names_earlier_order && is_inverted;
   }
 }
 

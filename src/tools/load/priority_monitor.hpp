@@ -1,5 +1,6 @@
 // Measures what sequencing is worth as priority. Each sequenced cancel is paired with the first action that
-// another client sent at least 5 ms later, and the pair is inverted if that action executed first.
+// another client sent at least 5 ms later, and the pair is inverted if that action executed first. A cancel of a
+// resting order precedes every action of its block, whatever its position.
 #pragma once
 
 #include <map>
@@ -16,12 +17,16 @@ struct ExecutionSample {
   uint32_t position = 0;
   uint32_t client_id = 0;
   bool is_sequenced_cancel = false;
+  bool names_earlier_order = false;  // It is a cancel, and its block did not accept its order.
 };
 
 struct PriorityCounts {
   uint64_t pair_count = 0;
   uint64_t inverted_count = 0;
-  TUVALO_FIELDS(pair_count, inverted_count)
+  // Of those, the pairs whose cancel names an order of an earlier block.
+  uint64_t resting_pair_count = 0;
+  uint64_t resting_inverted_count = 0;
+  TUVALO_FIELDS(pair_count, inverted_count, resting_pair_count, resting_inverted_count)
 };
 
 class PriorityMonitor {

@@ -16,5 +16,13 @@ TEST(PriorityMonitor, PairsACancelWithTheFirstActionOfAnotherClientFiveMilliseco
   EXPECT_EQ(encode(monitor.count_pairs_until(Duration::max())), encode(PriorityCounts{2, 1}));
 }
 
+TEST(PriorityMonitor, ACancelOfARestingOrderIsOvertakenOnlyByAnEarlierBlock) {
+  PriorityMonitor monitor;
+  monitor.add_samples({{0ms, Height(5), 3, 1, true, true}, {5ms, Height(5), 1, 2}});
+  monitor.add_samples({{100ms, Height(7), 3, 1, true, false}, {105ms, Height(7), 1, 2}});
+  monitor.add_samples({{200ms, Height(9), 0, 1, true, true}, {205ms, Height(8), 1, 2}});
+  EXPECT_EQ(encode(monitor.count_pairs_until(Duration::max())), encode(PriorityCounts{3, 2, 2, 1}));
+}
+
 }  // namespace
 }  // namespace tuvalo::load

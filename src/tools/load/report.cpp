@@ -103,11 +103,17 @@ std::string format_group(const ClientGroup& group) {
 }
 
 std::string format_priority(const PriorityCounts& counts) {
-  const auto [pair_count, inverted_count] = counts;
-  const std::string share =
-      pair_count == 0 ? "null"
-                      : fmt::format("{:.6f}", static_cast<double>(inverted_count) / static_cast<double>(pair_count));
-  return ObjectWriter().add("pairs", pair_count).add("inverted", inverted_count).add("inverted_share", share).finish();
+  const auto format_share = [](uint64_t part, uint64_t total) {
+    return total == 0 ? "null" : fmt::format("{:.6f}", static_cast<double>(part) / static_cast<double>(total));
+  };
+  return ObjectWriter()
+      .add("pairs", counts.pair_count)
+      .add("inverted", counts.inverted_count)
+      .add("inverted_share", format_share(counts.inverted_count, counts.pair_count))
+      .add("resting_pairs", counts.resting_pair_count)
+      .add("resting_inverted", counts.resting_inverted_count)
+      .add("resting_inverted_share", format_share(counts.resting_inverted_count, counts.resting_pair_count))
+      .finish();
 }
 
 Result<Report> read_shard_report(const std::filesystem::path& path) {
@@ -183,6 +189,8 @@ void Statistics::merge(const Statistics& other) {
   }
   priority.pair_count += other.priority.pair_count;
   priority.inverted_count += other.priority.inverted_count;
+  priority.resting_pair_count += other.priority.resting_pair_count;
+  priority.resting_inverted_count += other.priority.resting_inverted_count;
   first_outcome_time = std::min(first_outcome_time, other.first_outcome_time);
   last_outcome_time = std::max(last_outcome_time, other.last_outcome_time);
 }
