@@ -359,8 +359,9 @@ Result<void, PlacementFailure> place_all_or_none(State& state, AccountIndex acco
   for (size_t index = 0; index < orders.size(); ++index) {
     const PlaceOrder& order = orders[index];
     TUVALO_ASSERT(protocol::is_passive(order));
-    const TradingResult result = order.market < state.markets.size() ? enter_order(state, account, order, keeps_hashed_ids)
-                                                                     : refuse(TradingRefusal::unknown_market);
+    const TradingResult result = order.market < state.markets.size()
+                                     ? enter_order(state, account, order, keeps_hashed_ids)
+                                     : refuse(TradingRefusal::unknown_market);
     if (result) continue;
     for (const PlaceOrder& entered : orders.first(index))
       remove_resting_order(state, state.books.find_order({account, entered.client_order_id}));

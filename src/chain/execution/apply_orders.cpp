@@ -119,7 +119,8 @@ class OrderApplier final : public ActionExecutor {
 
   void apply_bundle(const AdmittedBundle& admitted, std::span<const ActionRef> actions) {
     const OpenedOrder& first = *admitted.first_order;
-    if (!first.is_well_formed) return add_outcome(first.id, refuse_signer(first.signer, ActionRefusal::malformed_action));
+    if (!first.is_well_formed)
+      return add_outcome(first.id, refuse_signer(first.signer, ActionRefusal::malformed_action));
     if (actions.empty()) return add_outcome(first.id, register_account(first));
 
     const AccountId& account_id = actions.front().body->account;
@@ -352,8 +353,8 @@ class OrderApplier final : public ActionExecutor {
   exchange::Exchange& exchange_;
   Effects& effects_;
   Height height_;
-  uint32_t position_ = 0;           // of the next outcome
-  uint32_t first_event_index_ = 0;  // of the next outcome
+  uint32_t position_ = 0;                  // of the next outcome
+  uint32_t first_event_index_ = 0;         // of the next outcome
   std::vector<PlaceOrder> atomic_orders_;  // A buffer for place_all_or_none().
   std::vector<UnassignedEvent> unassigned_events_;
   boost::unordered_flat_map<AccountId, uint32_t, FixedBytesHash> unregistered_slots_;
@@ -361,7 +362,8 @@ class OrderApplier final : public ActionExecutor {
 
 }  // namespace
 
-void apply_orders(StateData& state, std::span<const Deposit> deposits, std::span<const BundleSlots> bundles, Effects& effects) {
+void apply_orders(StateData& state, std::span<const Deposit> deposits, std::span<const BundleSlots> bundles,
+                  Effects& effects) {
   OrderApplier applier(state, effects);
   for (const Deposit& deposit : deposits) applier.credit_deposit(deposit);
   state.exchange.update_marks();

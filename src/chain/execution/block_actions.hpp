@@ -21,7 +21,8 @@ struct BlockActions {
 
 // Adds the bundles that are valid, unexpired and new to the replay window, and returns them.
 BlockActions admit_bundles(StateData& state, std::span<const BundleSlots> bundles);
-// Sets ActionRef::removed_size of each cancel that it executes. The exchange must have no events, and is left with none.
+// Sets ActionRef::removed_size of each cancel that it executes. The exchange must have no events, and is left with
+// none.
 void execute_resting_cancels(StateData& state, BlockActions& block);
 
 // Overlaps the cache misses of the next actions, which would otherwise follow one another.

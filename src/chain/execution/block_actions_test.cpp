@@ -14,8 +14,11 @@ class CancelsFirstTest : public testing::Test {
   CancelsFirstTest() { EXPECT_EQ(chain.run_order(chain.submit(maker, make_quote(1))), "ok"); }
 
   static PlaceOrder make_quote(ClientOrderId id) { return {id, 0, Side::sell, test_price, Size(3)}; }
-  void submit_taker() { chain.submit(taker, PlaceOrder{++last_taker_id, 0, Side::buy, test_price, Size(9), TimeInForce::ioc}); }
-  auto sign_cancel(const crypto::SigningKey& key, const Expiry& expiry, ClientOrderId id = 1, StreamPosition stream = {}) {
+  void submit_taker() {
+    chain.submit(taker, PlaceOrder{++last_taker_id, 0, Side::buy, test_price, Size(9), TimeInForce::ioc});
+  }
+  auto sign_cancel(const crypto::SigningKey& key, const Expiry& expiry, ClientOrderId id = 1,
+                   StreamPosition stream = {}) {
     return chain.sign(key, {expiry, AccountAction{maker.get_account_id(), CancelOrder{id, 0}, stream}});
   }
   int64_t get_filled_size() const {
@@ -80,11 +83,12 @@ TEST_F(CancelsFirstTest, ACancelStandsIfItsBlockRevokesItsKey) {
 
 TEST_F(CancelsFirstTest, ACancelMovesPastAGapInItsStreamAndCountsAsAPredecessor) {
   submit_taker();
-  ASSERT_EQ(chain.run_order(chain.submit(sign_cancel(maker.account_key, chain.get_expiry(), 1, {7, 2, false, 1}))), "ok");
+  ASSERT_EQ(chain.run_order(chain.submit(sign_cancel(maker.account_key, chain.get_expiry(), 1, {7, 2, false, 1}))),
+            "ok");
   EXPECT_EQ(get_filled_size(), 0);
   const auto submit_quote = [&](ClientOrderId id, StreamPosition stream) {
-    return chain.submit(chain.sign(maker.account_key,
-                                   {chain.get_expiry(), AccountAction{maker.get_account_id(), make_quote(id), stream}}));
+    return chain.submit(chain.sign(
+        maker.account_key, {chain.get_expiry(), AccountAction{maker.get_account_id(), make_quote(id), stream}}));
   };
   submit_quote(2, {7, 1});
   EXPECT_EQ(chain.run_order(submit_quote(3, {7, 3, true, 2})), "ok");

@@ -8,7 +8,8 @@ namespace {
 using protocol::ArrivalRank;
 using protocol::deferred_rank;
 
-// Each character of `ids` is one order of the block, and a capital continues a bundle. Returns the ids in the order of execution.
+// Each character of `ids` is one order of the block, and a capital continues a bundle. Returns the ids in the order of
+// execution.
 std::string sequence_block(OrderSequencer& sequencer, const std::string& ids, const std::vector<ArrivalRank>& carried,
                            const std::vector<ArrivalRank>& inherited = {}) {
   protocol::Block block;
@@ -24,7 +25,8 @@ std::string sequence_block(OrderSequencer& sequencer, const std::string& ids, co
   const SequencedOrders orders = sequencer.sequence_orders(opened);
   std::string executed_ids;
   for (const BundleSlots bundle : orders.bundles) {
-    for (const OpenedOrder& order : bundle) executed_ids.push_back(order.id[0] == 0 ? '-' : static_cast<char>(order.id[0]));
+    for (const OpenedOrder& order : bundle)
+      executed_ids.push_back(order.id[0] == 0 ? '-' : static_cast<char>(order.id[0]));
   }
   return executed_ids;
 }

@@ -1,5 +1,5 @@
-// The first order ids of executed bundles that have not expired yet. An id commits to its expiry height, so each lookup touches one
-// small bucket, and expiry clears a bucket at once.
+// The first order ids of executed bundles that have not expired yet. An id commits to its expiry height, so each lookup
+// touches one small bucket, and expiry clears a bucket at once.
 #pragma once
 
 #include "exchange/order_table.hpp"

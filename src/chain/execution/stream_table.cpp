@@ -141,7 +141,8 @@ void StreamTable::advance_stream(AccountIndex account, Stream& stream, uint64_t 
     subtract_waiting_count(account, entry.actions.size());
     boost::container::small_vector<ActionRef, 32> actions;
     for (const auto& [id, body, cancel_result] : entry.actions) actions.push_back({&id, &body, {}, cancel_result});
-    execute_next(stream, {account, stream.signer, entry.expiry, {actions.data(), actions.size()}, entry.is_atomic, true},
+    execute_next(stream,
+                 {account, stream.signer, entry.expiry, {actions.data(), actions.size()}, entry.is_atomic, true},
                  executor);
   }
   if (stream.passed_sequence < sequence) {

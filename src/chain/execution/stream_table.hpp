@@ -18,9 +18,9 @@ inline constexpr size_t max_waiting_action_count = 131'072;
 
 // The account key may open twice as many streams, so trade keys cannot keep it from revoking them.
 size_t compute_max_stream_count(bool is_account_key, bool is_funded);
-// Past max_waiting_action_count, the accounts with the most waiting actions per unit of weight forget their bundles of executed
-// cancels. They skip no gap, because a skipped action may be promised. The other waiting actions are those of the last
-// max_stream_wait_blocks blocks.
+// Past max_waiting_action_count, the accounts with the most waiting actions per unit of weight forget their bundles of
+// executed cancels. They skip no gap, because a skipped action may be promised. The other waiting actions are those of
+// the last max_stream_wait_blocks blocks.
 size_t compute_waiting_weight(bool is_funded, protocol::Money balance);
 
 class StreamTable {
@@ -72,7 +72,8 @@ class StreamTable {
     uint64_t passed_sequence = 0;   // No action up to it will execute, apart from named cancels.
     bool has_taken_effect = false;  // The action at `passed_sequence`.
     protocol::Height last_height;
-    // By first sequence, all above `passed_sequence` + 1. The values are pointers, so that a search reads few cache lines.
+    // By first sequence, all above `passed_sequence` + 1. The values are pointers, so that a search reads few cache
+    // lines.
     absl::btree_map<uint64_t, std::shared_ptr<const WaitingBundle>> waiting;
     TUVALO_FIELDS(id, signer, passed_sequence, has_taken_effect, last_height, waiting)
 

@@ -39,7 +39,8 @@ bool Model::may_be_too_old(AccountIndex account, ClientOrderId id) const {
 }
 
 Refusal Model::check_id(AccountIndex account, ClientOrderId id) const {
-  if (is_used(traders_[account], id) || find_order(account, id) != nullptr) return TradingRefusal::duplicate_client_order_id;
+  if (is_used(traders_[account], id) || find_order(account, id) != nullptr)
+    return TradingRefusal::duplicate_client_order_id;
   if (traders_[account].blocked_at_height.contains(id)) return TradingRefusal::cancelled_before_arrival;
   return std::nullopt;
 }

@@ -170,7 +170,8 @@ std::optional<std::pair<size_t, TradingRefusal>> Model::place_all_or_none(Accoun
   record_free_margin(account);
   for (size_t index = 0; index < orders.size(); ++index) {
     const PlaceOrder& order = orders[index];
-    const Refusal refusal = order.market < listings_.size() ? accept_order(account, order) : TradingRefusal::unknown_market;
+    const Refusal refusal =
+        order.market < listings_.size() ? accept_order(account, order) : TradingRefusal::unknown_market;
     if (!refusal) continue;
     for (const PlaceOrder& accepted : orders.first(index)) {
       erase_order(account, accepted.client_order_id);

@@ -58,7 +58,8 @@ class BlockReplayer {
   std::vector<TraderIndex> traders_;                      // By account.
   std::vector<uint64_t> fill_counts_;                     // By trader, of the fills that have numbers.
   std::multiset<std::pair<TraderIndex, int64_t>> requested_deposits_;
-  // The atomic bundles with a refused cancel. The cancels of a bundle that waits are in an earlier block than its orders.
+  // The atomic bundles with a refused cancel. The cancels of a bundle that waits are in an earlier block than its
+  // orders.
   std::set<Hash> failed_bundle_ids_;
 
   // Of the current block.

@@ -65,25 +65,74 @@ class ExchangeChain {
     updates_.clear();
     orders_.clear();
     collected_count_ = 0;
+    are_marks_updated_ = false;
     exchange_.begin_block(result_.get_height(), result_.block.time_ms);
     collect_events();
   }
 
+  // The outcome gets the events from `first_event_index` on.
+  void add_outcome(TraderIndex trader, const AccountOperation& operation, const std::optional<Refusal>& refusal,
+                   size_t first_event_index) {
+    const auto position = static_cast<uint32_t>(orders_.size());
+    orders_.push_back({position, trader, {}, UINT64_MAX, operation});
+    AccountUpdate& update = updates_[trader];
+    update.outcomes.push_back({{},
+                               position,
+                               refusal,
+                               static_cast<uint32_t>(first_event_index),
+                               static_cast<uint32_t>(update.events.size() - first_event_index)});
+  }
+
+  void add_success(TraderIndex trader, const AccountOperation& operation, const TradingEvent& event) {
+    updates_[trader].events.push_back(event);
+    add_outcome(trader, operation, std::nullopt, updates_[trader].events.size() - 1);
+  }
+
   void apply_order(TraderIndex trader, const AccountOperation& operation) {
     update_marks();
-    const auto position = static_cast<uint32_t>(orders_.size());
-    const ExecutedOrder& record = orders_.emplace_back(ExecutedOrder{position, trader, {}, UINT64_MAX, operation});
     AccountUpdate& update = updates_[trader];
-    OrderOutcome outcome{record.id, position, std::nullopt, static_cast<uint32_t>(update.events.size())};
-    const auto* withdrawal = std::get_if<Withdraw>(&*record.action);
+    const size_t first_event_index = update.events.size();
+    const auto* withdrawal = std::get_if<Withdraw>(&operation);
     const auto applied = withdrawal != nullptr ? exchange_.withdraw(trader, withdrawal->amount)
                                                : exchange_.apply(trader, std::get<TradingAction>(operation));
     if (applied && withdrawal != nullptr)
       update.withdrawals.push_back({{}, withdrawal->amount, withdrawal->destination});
-    if (!applied) outcome.refusal = applied.error();
     collect_events();
-    outcome.event_count = update.events.size() - outcome.first_event_index;
-    update.outcomes.push_back(outcome);
+    add_outcome(trader, operation, applied ? std::nullopt : std::optional<Refusal>(applied.error()), first_event_index);
+  }
+
+  // Applies all of a block's actions but its ladders, the cancels of resting orders first.
+  void apply_orders(std::span<const std::pair<TraderIndex, AccountOperation>> orders) {
+    update_marks();
+    std::vector<std::optional<TradingEvent>> early_events;
+    for (const auto& [trader, operation] : orders) {
+      std::optional<TradingEvent>& event = early_events.emplace_back();
+      const auto* cancel = std::get_if<CancelOrder>(std::get_if<TradingAction>(&operation));
+      if (cancel != nullptr && exchange_.is_resting(trader, *cancel) && exchange_.apply(trader, *cancel))
+        event = exchange_.get_events()[collected_count_++].event;
+    }
+    for (size_t index = 0; index < orders.size(); ++index) {
+      const auto& [trader, operation] = orders[index];
+      early_events[index] ? add_success(trader, operation, *early_events[index]) : apply_order(trader, operation);
+    }
+  }
+
+  // An atomic bundle of `orders`. Returns whether it took effect.
+  bool place_ladder(TraderIndex trader, std::span<const PlaceOrder> orders) {
+    update_marks();
+    const auto result = exchange_.place_all_or_none(trader, orders);
+    const Hash bundle_id = crypto::hash_encoded("test/bundle", result_.get_height(), uint64_t{orders_.size()});
+    for (size_t index = 0; index < orders.size(); ++index) {
+      if (result) {
+        add_success(trader, orders[index], exchange_.get_events()[collected_count_++].event);
+      } else {
+        const bool is_cause = index == result.error().index;
+        add_outcome(trader, orders[index], is_cause ? Refusal(result.error().refusal) : ActionRefusal::bundle_failed,
+                    updates_[trader].events.size());
+      }
+      orders_.back().atomic_bundle_id = bundle_id;
+    }
+    return result.has_value();
   }
 
   void set_price(int64_t price, MarketId market = 0) {
@@ -103,7 +152,7 @@ class ExchangeChain {
 
   // As on the chain, it runs once in a block, before the first order.
   void update_marks() {
-    if (!orders_.empty()) return;
+    if (std::exchange(are_marks_updated_, true)) return;
     exchange_.update_marks();
     collect_events();
   }
@@ -153,6 +202,7 @@ class ExchangeChain {
   std::map<TraderIndex, AccountUpdate> updates_;
   std::map<TraderIndex, uint64_t> fill_counts_;
   size_t collected_count_ = 0;
+  bool are_marks_updated_ = false;
   std::vector<uint64_t> funding_times_ms_;
   std::map<TraderIndex, Money> reported_balances_;  // In place of the true ones.
   std::vector<ExecutedOrder> orders_;

@@ -26,15 +26,38 @@ class RandomChain : public ExchangeChain {
     begin_block(draw(0, 20) == 0 ? 600'000 : 1'000);
     if (draw(0, 30) == 0) change_market_state();
     move_prices();
+    std::vector<std::pair<TraderIndex, AccountOperation>> orders;
     for (uint32_t position = 0; position < order_count; ++position) {
       const auto trader = static_cast<TraderIndex>(draw(0, trader_count - 1));
-      apply_order(trader, make_action ? make_action(position) : draw_action(trader));
+      orders.emplace_back(trader, make_action ? make_action(position) : draw_action(trader));
     }
+    apply_orders(orders);
+    for (size_t count = 0; count < ladders_per_block; ++count) place_random_ladder();
     end_block();
     check_block(checker);
   }
 
+  size_t ladders_per_block = 0;
+  std::array<size_t, 2> ladder_counts{};  // refused, and placed
+
  private:
+  // Some ladders repeat an id, cross themselves, name no market or exceed the margin only in their sum.
+  void place_random_ladder() {
+    const auto trader = static_cast<TraderIndex>(draw(0, trader_count - 1));
+    std::vector<PlaceOrder> orders;
+    for (int64_t count = draw(1, 6); count > 0; --count) {
+      const auto market = static_cast<MarketId>(draw(0, 3) == 0 ? draw(0, market_count - 1) : 0);
+      const auto side = static_cast<Side>(draw(0, 1));
+      const Price price(prices_[market] + (side == Side::buy ? -1 : 1) * draw(-20, 400));
+      orders.push_back({draw(0, 30) == 0 ? next_ids_[trader] : ++next_ids_[trader],
+                        draw(0, 100) == 0 ? market_count : market, side, price, Size(draw(5, 1'500)),
+                        TimeInForce::post_only, draw(0, 20) == 0});
+    }
+    const bool is_placed = place_ladder(trader, orders);
+    ++ladder_counts[is_placed ? 1 : 0];
+    if (!is_placed && draw(0, 1) == 0) next_ids_[trader] = orders.front().client_order_id - 1;
+  }
+
   int64_t draw(int64_t low, int64_t high) { return low + static_cast<int64_t>(random_() % (high - low + 1)); }
 
   void change_market_state() {
@@ -114,6 +137,19 @@ TEST(AuditTest, TradingRulesAgreeWithExchangeOnRandomBlocks) {
   }
   ASSERT_THAT(findings.get_messages(), testing::IsEmpty());
   for (const auto& [name, count] : findings.get_counts()) EXPECT_GT(count, 100) << name;
+}
+
+TEST(AuditTest, TradingRulesAgreeWithExchangeOnAtomicBundles) {
+  Findings findings;
+  for (uint64_t seed = 0; seed < exchange::get_property_seed_count(10); ++seed) {
+    RandomChain chain(seed);
+    chain.ladders_per_block = 8;
+    FillChecker checker(chain.get_genesis(), {trader_count, initial_balance}, findings);
+    for (int count = 0; count < 300; ++count) chain.check_next_block(checker);
+    checker.finish(true);
+    EXPECT_THAT(chain.ladder_counts, testing::Each(testing::Gt(50)));
+  }
+  EXPECT_THAT(findings.get_messages(), testing::IsEmpty());
 }
 
 TEST(AuditTest, TradingRulesAgreeWithExchangeWhenCancelsAndTriggersExceedABlock) {

@@ -107,6 +107,33 @@ TEST_P(PlantedTrade, NeedlessDeleveraging) {
   expect_violation_if_planted("for trader 0, event 1");
 }
 
+TEST_P(PlantedTrade, TakerThatPrecedesTheCancelOfARestingOrder) {
+  apply_order(0, make_order(-100, 10'000));
+  advance_block();
+  const CancelOrder cancel{last_id_, 0};
+  const std::vector<std::pair<TraderIndex, AccountOperation>> orders{{1, make_order(100, 10'000)}, {0, cancel}};
+  if (is_planted()) {
+    for (const auto& [trader, operation] : orders) apply_order(trader, operation);
+  } else {
+    apply_orders(orders);
+  }
+  end_block();
+  expect_violation_if_planted("for trader 0, expected outcome 0");
+}
+
+TEST_P(PlantedTrade, AtomicBundleThatExecutesInPart) {
+  std::array orders{make_order(100, 9'000), make_order(1'000'000, 9'000)};
+  for (PlaceOrder& order : orders) order.time_in_force = TimeInForce::post_only;
+  if (is_planted()) {
+    for (const PlaceOrder& order : orders) apply_order(0, order);
+    for (ExecutedOrder& order : orders_) order.atomic_bundle_id = Hash{1};
+  } else {
+    EXPECT_FALSE(place_ladder(0, orders));
+  }
+  end_block();
+  expect_violation_if_planted("for trader 0, expected outcome 0");
+}
+
 TEST_P(PlantedTrade, LiquidationThatPassesOverABetterOrder) {
   execute_trade(0, 1, 9'000);
   for (const int64_t price : {9'100, 9'101}) apply_order(2, make_order(2'000, price));

@@ -153,7 +153,8 @@ void OrderTracker::on_refused(const client::OrderRef& order, protocol::Admission
 
 void OrderTracker::on_saved(const client::OrderRef& order, const client::Saved& saved) {
   if (saved_orders_.empty()) post_saved_orders();
-  saved_orders_.push_back({order.tag, saved.header.height, saved.outcome.position, get_elapsed(), names_earlier_order(get_order(order.tag), saved.update)});
+  saved_orders_.push_back({order.tag, saved.header.height, saved.outcome.position, get_elapsed(),
+                           names_earlier_order(get_order(order.tag), saved.update)});
 }
 
 void OrderTracker::on_dropped(const client::OrderRef& order) {
