@@ -143,6 +143,8 @@ struct alignas(64) Account {
   Wide cash = 0;                            // Cross cash. It is negative after unrealized profit was withdrawn.
   int64_t isolated_collateral = 0;          // Derived by set_isolated_margin().
   BlockWork work;
+  // The number of id runs at which their compaction is due. `max_id_runs` while the account is queued for one.
+  uint32_t id_run_threshold = base_id_runs + min_id_run_growth;
   uint16_t open_position_count = 0;
   uint16_t isolated_margin_count = 0;  // Of the positions whose isolated margin is not zero.
   uint16_t trigger_count = 0;

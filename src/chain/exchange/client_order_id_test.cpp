@@ -91,6 +91,7 @@ TEST_F(ClientOrderIds, RandomIdsAreRefusedRatherThanForgotten) {
   const auto ids = make_ids(20'000, [&](uint64_t /*index*/) { return random() >> 11; });
   use_ids({ids.begin(), ids.begin() + base_scattered_ids + 1'000});
   for (const ClientOrderId id : ids) use_id(id);
+  advance_block(0);
   expect_refusals(ids);
   EXPECT_LT(exchange.list_used_id_runs(0).size(), 1'400);
   use_ids({1, 2, 3});

@@ -2,6 +2,7 @@
 
 #include "exchange/bulk_cancel.hpp"
 #include "exchange/dead_man_switch.hpp"
+#include "exchange/id_compaction.hpp"
 #include "exchange/settings.hpp"
 
 namespace tuvalo::exchange {
@@ -53,21 +54,11 @@ void cancel_unbacked_orders(State& state, AccountIndex index) {
   cancel_orders_above(state, index, unbacked_entry_factor * backed_count);
 }
 
-void trim_used_ids(const State& state, Account& account) {
-  const size_t remembered_count = count_remembered_runs(state, account);
-  const size_t backed_count =
-      std::min(base_scattered_ids + get_collateral(state, account) / collateral_per_entry, max_scattered_ids);
-  const size_t recent_count =
-      std::min<size_t>(account.used_ids.get_recent_count(state.height / recent_period_blocks), max_scattered_ids);
-  account.used_ids.compact_runs(
-      {remembered_count, std::max(backed_count, remembered_count), std::max(backed_count, recent_count)});
-}
-
 void trim_unbacked_state(State& state) {
   for (AccountIndex index = state.height % trim_interval_blocks; index < state.accounts.get_count();
        index += trim_interval_blocks) {
     Account& account = state.accounts[index];
-    trim_used_ids(state, account);
+    if (account.used_ids.get_run_count() > base_id_runs) queue_id_compaction(state, index);
     reset_idle_settings(state, index,
                         base_entries + unbacked_entry_factor * (get_collateral(state, account) / collateral_per_entry));
     if (account.open_position_count == 0 && get_collateral(state, account) < collateral_per_entry)

@@ -33,21 +33,6 @@ int64_t compute_reserved_entries(const State& state, Account& account, size_t ta
   return check_backing(state, account, entry_count);
 }
 
-inline size_t count_remembered_runs(const State& state, Account& account) {
-  const size_t recent_count = account.used_ids.get_recent_count(state.height / recent_period_blocks);
-  const size_t backed_count = base_id_runs + get_collateral(state, account) / collateral_per_id_run;
-  return std::min(std::max(recent_count, backed_count), remembered_id_runs);
-}
-
-// Bounds the state of the account's client order ids.
-void trim_used_ids(const State& state, Account& account);
-
-inline void add_used_id(const State& state, Account& account, ClientOrderId id) {
-  account.used_ids.count_insert(state.height / recent_period_blocks, max_scattered_ids);
-  account.used_ids.insert(id);
-  if (account.used_ids.is_compaction_due()) trim_used_ids(state, account);
-}
-
 // Cancels the orders of an account that has lost most of the collateral that backed them.
 void cancel_unbacked_orders(State& state, AccountIndex index);
 

@@ -6,6 +6,7 @@
 #include "exchange/dead_man_switch.hpp"
 #include "exchange/deleveraging.hpp"
 #include "exchange/funding.hpp"
+#include "exchange/id_compaction.hpp"
 #include "exchange/liquidation.hpp"
 #include "exchange/margin.hpp"
 #include "exchange/mark_move.hpp"
@@ -141,6 +142,7 @@ void Exchange::end_block() {
   if (!state_->move.is_active()) close_settled_markets(*state_);
   remove_cancelled_orders(*state_);
   trim_unbacked_state(*state_);
+  compact_queued_ids(*state_);
 }
 
 TradingResult Exchange::set_oracle_price(MarketId market, Price price) {

@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "exchange/id_series.hpp"
+#include "exchange/limits.hpp"
 
 namespace tuvalo::exchange {
 namespace {
@@ -89,6 +90,38 @@ std::array<IdRuns, bit_length_count> group_by_bit_length(const IdRuns& runs) {
   return groups;
 }
 
+// Returns the work of the search for series.
+int64_t compact_unhashed_runs(IdRuns& runs, std::vector<IdSeries>& series, IdRunLimits limits) {
+  if (runs.size() <= limits.skipped_gap_count) return 0;
+  SeriesBuilder builder(runs, series, limits.skipped_gap_count);
+  builder.extend_series();
+  auto groups = group_by_bit_length(runs);
+  const auto must_close = [&](const IdRuns& group) {
+    return list_skipped_gaps(group).size() >= closing_factor * limits.skipped_gap_count;
+  };
+  if (runs.size() <= limits.run_count && std::ranges::none_of(groups, must_close)) return builder.get_work();
+  const size_t old_count = runs.size();
+  builder.start_series();
+  if (runs.size() != old_count) groups = group_by_bit_length(runs);
+
+  size_t run_count = 0;
+  for (IdRuns& group : groups) {
+    close_skipped_gaps(group, limits.skipped_gap_count);
+    run_count += group.size();
+  }
+  // The spare eighth postpones the next compaction.
+  const size_t max_count = run_count > limits.run_count ? limits.run_count - limits.run_count / 8 : run_count;
+  while (run_count > max_count) {
+    IdRuns& largest = *std::ranges::max_element(groups, {}, [](const IdRuns& group) { return group.size(); });
+    run_count -= largest.size();
+    close_older_gaps(largest);
+    run_count += largest.size();
+  }
+  runs.clear();
+  for (const IdRuns& group : groups) runs.insert(runs.end(), group.begin(), group.end());
+  return builder.get_work();
+}
+
 }  // namespace
 
 uint64_t find_last_old_insert(const IdRuns& runs, size_t kept_count) {
@@ -99,52 +132,27 @@ uint64_t find_last_old_insert(const IdRuns& runs, size_t kept_count) {
   return *newest_forgotten;
 }
 
-void forget_older_runs(IdRuns& runs, size_t kept_count) {
-  const uint64_t last_old_insert = find_last_old_insert(runs, kept_count);
-  const auto is_older = [&](const IdRun& run) { return run.last_insert <= last_old_insert; };
-  runs.erase(std::remove_if(runs.begin(), runs.end(), is_older), runs.end());
-  if (runs.capacity() > 4 * kept_count) runs.shrink_to_fit();
-}
-
-bool compact_id_runs(IdRuns& runs, std::vector<IdSeries>& series, IdRunLimits limits) {
-  IdRuns hashed;
-  IdRuns others;
-  for (const IdRun& run : runs) {
-    const bool is_hashed =
-        std::bit_width(run.first) == hashed_bit_length && std::bit_width(run.last) == hashed_bit_length;
-    (is_hashed ? hashed : others).push_back(run);
+IdCompaction compact_id_runs(IdRuns& runs, std::vector<IdSeries>& series, IdRunLimits limits) {
+  IdCompaction result{std::ssize(runs)};
+  const auto first_hashed = std::ranges::lower_bound(runs, forgotten_ids_marker, {}, &IdRun::first);
+  const auto hashed_end =
+      std::ranges::lower_bound(first_hashed, runs.end(), 2 * forgotten_ids_marker, {}, &IdRun::last);
+  IdRuns hashed(first_hashed, hashed_end);
+  runs.erase(first_hashed, hashed_end);
+  const size_t max_hashed_count = limits.hashed_run_count + limits.hashed_run_count / 4;
+  result.has_forgotten = hashed.size() > max_hashed_count;
+  if (result.has_forgotten) {
+    // One of the runs may be `forgotten_ids_marker`.
+    const uint64_t last_old_insert = find_last_old_insert(hashed, limits.hashed_run_count + 1);
+    std::erase_if(hashed, [&](const IdRun& run) { return run.last_insert <= last_old_insert; });
   }
-  const bool must_forget = hashed.size() > limits.hashed_run_count + limits.hashed_run_count / 4;
-  // One of the runs may be `forgotten_ids_marker`.
-  if (must_forget) forget_older_runs(hashed, limits.hashed_run_count + 1);
+  result.work += compact_unhashed_runs(runs, series, limits);
 
-  extend_id_series(others, series, limits.skipped_gap_count);
-  auto groups = group_by_bit_length(others);
-  const auto must_close = [&](const IdRuns& group) {
-    return list_skipped_gaps(group).size() >= closing_factor * limits.skipped_gap_count;
-  };
-  if (others.size() > limits.run_count || std::ranges::any_of(groups, must_close)) {
-    start_id_series(others, series, limits.skipped_gap_count);
-    groups = group_by_bit_length(others);
-  }
-
-  size_t run_count = 0;
-  for (IdRuns& group : groups) {
-    close_skipped_gaps(group, limits.skipped_gap_count);
-    run_count += group.size();
-  }
-  while (run_count > limits.run_count) {
-    IdRuns& largest = *std::ranges::max_element(groups, {}, [](const IdRuns& group) { return group.size(); });
-    run_count -= largest.size();
-    close_older_gaps(largest);
-    run_count += largest.size();
-  }
-
-  groups[hashed_bit_length] = std::move(hashed);
-  runs.clear();
-  for (const IdRuns& group : groups) runs.insert(runs.end(), group.begin(), group.end());
-  if (runs.capacity() > 4 * runs.size()) runs.shrink_to_fit();
-  return must_forget;
+  const size_t count = runs.size() + hashed.size();
+  const size_t spare_count = std::min(max_hashed_count + 1 - hashed.size(), limits.run_count + 1 - runs.size());
+  result.next_run_count = count + std::max({min_id_run_growth, hashed.size() / 8, std::min(count, spare_count)});
+  runs.insert(std::ranges::lower_bound(runs, forgotten_ids_marker, {}, &IdRun::first), hashed.begin(), hashed.end());
+  return result;
 }
 
 }  // namespace tuvalo::exchange

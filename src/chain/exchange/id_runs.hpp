@@ -2,7 +2,7 @@
 // docs/trading-rules.md, "Client order ids", has the rule.
 #pragma once
 
-#include <boost/container/small_vector.hpp>
+#include <vector>
 
 #include "protocol/trading.hpp"
 
@@ -12,8 +12,6 @@ struct IdRun {
   protocol::ClientOrderId first = 0;
   protocol::ClientOrderId last = 0;
   uint64_t last_insert = 0;
-  TUVALO_FIELDS(first, last, last_insert)
-
   // This many ids from `first` on lie in or between closed gaps, and may be unused. Never all of the run.
   uint64_t uncertain_count = 0;
 
@@ -26,8 +24,7 @@ struct IdRun {
 };
 
 // Ascending, neither overlapping nor adjacent.
-// An account that counts up has one run, which then needs no allocation and no cache miss of its own.
-using IdRuns = boost::container::small_vector<IdRun, 1>;
+using IdRuns = std::vector<IdRun>;
 
 // The ids `first`, `first` + `step`, ... up to `last`, any of which may be used. It says nothing of those in between.
 struct IdSeries {
@@ -48,14 +45,16 @@ struct IdRunLimits {
   size_t hashed_run_count = run_count;
 };
 
+struct IdCompaction {
+  int64_t work = 0;            // In runs visited.
+  size_t next_run_count = 0;   // At which the next one is due. It grows with the runs, so the work per id is constant.
+  bool has_forgotten = false;  // A hashed run.
+};
+
 // Forgets the oldest runs of the hashed range. Of the others, it moves old ones to `series` or closes old gaps.
-// Returns whether it forgot a run.
-bool compact_id_runs(IdRuns& runs, std::vector<IdSeries>& series, IdRunLimits limits);
+IdCompaction compact_id_runs(IdRuns& runs, std::vector<IdSeries>& series, IdRunLimits limits);
 
 // The highest `last_insert` outside the `kept_count` most recently extended of `runs`, which must have more.
 uint64_t find_last_old_insert(const IdRuns& runs, size_t kept_count);
-
-// Keeps the `kept_count` most recently extended of `runs`, which must have more.
-void forget_older_runs(IdRuns& runs, size_t kept_count);
 
 }  // namespace tuvalo::exchange

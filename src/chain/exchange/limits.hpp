@@ -41,6 +41,9 @@ inline constexpr int64_t collateral_per_id_run = 500'000'000;
 inline constexpr size_t remembered_id_runs = 1'024;  // The most that collateral can back.
 inline constexpr int64_t base_scattered_ids = 256;   // Runs of ids in no order. Collateral backs more, like entries.
 inline constexpr int64_t max_scattered_ids = 16'384;
+inline constexpr size_t min_id_run_growth = 64;  // The fewest new runs between two compactions of an account's ids.
+inline constexpr uint32_t max_id_runs =
+    3 * max_scattered_ids;  // An account that reaches it does not wait for its turn.
 inline constexpr int64_t base_account_steps = 64;
 inline constexpr int64_t collateral_per_account_step = 25'000'000;
 inline constexpr int64_t max_account_steps = 1'024;
@@ -67,6 +70,11 @@ inline constexpr int64_t bulk_cancels_per_block = 8'192;
 inline constexpr int64_t guaranteed_cancels_per_action = 4;
 inline constexpr int64_t min_deferred_cancels_per_block = 4'096;
 inline constexpr int64_t deferred_cancels_per_turn = 16;
+// These count the id runs that compactions visit.
+inline constexpr int64_t id_work_per_block = 16'384;
+inline constexpr int64_t id_work_per_order = 4;
+inline constexpr int64_t id_series_probes_per_work_unit = 16;
+inline constexpr int64_t max_id_series_probes = 1 << 20;  // In one compaction.
 // These count positions valued and orders cancelled.
 inline constexpr int64_t dead_man_work_per_block = 1 << 15;
 inline constexpr int64_t work_per_dead_man_switch = 8;

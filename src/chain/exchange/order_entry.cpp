@@ -3,6 +3,7 @@
 #include "exchange/bulk_cancel.hpp"
 #include "exchange/collateral.hpp"
 #include "exchange/dead_man_switch.hpp"
+#include "exchange/id_compaction.hpp"
 #include "exchange/market_state.hpp"
 #include "exchange/matching.hpp"
 #include "exchange/open_orders.hpp"
@@ -347,7 +348,7 @@ TradingResult check_order_fields(const State& state, const PlaceOrder& order) {
 [[gnu::flatten]] TradingResult apply_action(State& state, AccountIndex account, const PlaceOrder& action,
                                             bool keeps_hashed_ids) {
   TUVALO_TRY(enter_order(state, account, action, keeps_hashed_ids));
-  add_used_id(state, state.accounts[account], action.client_order_id);
+  add_used_id(state, account, action.client_order_id);
   // Each order adds its own removal to the budget, so removal keeps up with any rate of placement.
   ++state.budget.bulk_cancels;
   return {};
@@ -368,10 +369,10 @@ Result<void, PlacementFailure> place_all_or_none(State& state, AccountIndex acco
     state.events.resize(event_count);
     return tl::unexpected(PlacementFailure{index, result.error()});
   }
-  Account& owner = state.accounts[account];
+  const Account& owner = state.accounts[account];
   for (const PlaceOrder& order : orders) {
     // Adding an earlier id may have closed the gap that holds this one.
-    if (!owner.used_ids.contains(order.client_order_id)) add_used_id(state, owner, order.client_order_id);
+    if (!owner.used_ids.contains(order.client_order_id)) add_used_id(state, account, order.client_order_id);
     ++state.budget.bulk_cancels;
   }
   return {};

@@ -93,10 +93,7 @@ void prefetch_actions(const State& state, std::span<const PendingAction> actions
     orders.push_back(&state.books[index]);
     prefetch_line(orders.back());
   }
-  for (const Target& target : batch.get_placements()) {
-    prefetch_positions(*target.account, target.market);
-    target.account->used_ids.prefetch();
-  }
+  for (const Target& target : batch.get_placements()) prefetch_positions(*target.account, target.market);
   for (const OrderBooks::Level* level : levels) {
     if (level->last != no_index) prefetch_line(&state.books[level->last]);
   }

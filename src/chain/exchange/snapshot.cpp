@@ -102,7 +102,7 @@ void encode_book_side(Encoder& encoder, const State& state, MarketId market, Sid
 
 void encode_deferred_work(Encoder& encoder, const State& state, const auto& flush_if_large) {
   encoder.write(state.fired_switches, state.next_removal_account, state.interrupted_liquidation, state.ranking_equities,
-                state.inherited_bankruptcies, state.move, state.move.closing_queue);
+                state.inherited_bankruptcies, state.move, state.move.closing_queue, state.id_compaction_queue);
   encode_list_orders(encoder, state);
   for (const auto& [account, lists] : state.cancelled_orders) {
     flush_if_large();
@@ -120,7 +120,8 @@ void encode_deferred_work(Encoder& encoder, const State& state, const auto& flus
 }
 
 void encode_account(Encoder& encoder, const Account& account) {
-  encoder.write(account.cash, account.liquidation_priority, account.is_liquidating, account.used_ids);
+  encoder.write(account.cash, account.liquidation_priority, account.is_liquidating, account.used_ids,
+                account.id_run_threshold);
   encoder.write(static_cast<uint16_t>(
       std::count_if(account.positions.begin(), account.positions.end(), std::mem_fn(&Position::has_encoded_state))));
   for (const Position& position : account.positions) {
@@ -218,6 +219,8 @@ class StateDecoder {
     const AccountIndex index = state_.accounts.add({});
     Account& account = state_.accounts[index];
     decoder_.read(account.cash, account.liquidation_priority, account.is_liquidating, account.used_ids);
+    if (!is_old_format()) decoder_.read(account.id_run_threshold);
+    check(account.id_run_threshold <= max_id_runs, "an account's threshold of id runs is out of range");
     check(is_within(account.cash, max_stored_money), "an account's cash is out of range");
     if (account.liquidation_priority != no_level) state_.liquidation_queue.emplace(account.liquidation_priority, index);
     int previous_market = -1;
@@ -328,10 +331,19 @@ class StateDecoder {
     }
   }
 
+  void decode_queued_compaction() {
+    const auto account = state_.id_compaction_queue.emplace_back(decoder_.read<AccountIndex>());
+    check(has_account(account) && state_.accounts[account].id_run_threshold == max_id_runs,
+          "the queue of id compactions is invalid");
+  }
+
   void decode_deferred_work() {
     decode_switches(state_.fired_switches);
     decoder_.read(state_.next_removal_account, state_.interrupted_liquidation, state_.ranking_equities);
-    if (!is_old_format()) decode_mark_move();
+    if (!is_old_format()) {
+      decode_mark_move();
+      repeat([&] { decode_queued_compaction(); });
+    }
     check(!state_.interrupted_liquidation || has_account(*state_.interrupted_liquidation),
           "the interrupted liquidation names an unknown account");
     visit_order_lists(state_, [&](AccountIndex account, const Position& position, OrderList& list) {

@@ -90,6 +90,7 @@ struct BlockBudget : CascadeLimits {
   int64_t fill_or_kill_steps = fill_or_kill_steps_per_block;
   int64_t trigger_steps = trigger_steps_per_block;
   int64_t bulk_cancels = bulk_cancels_per_block;
+  int64_t id_work = id_work_per_block;
   int64_t free_reviews = 0;          // One for each account that a trade or transfer added to the review queue.
   uint32_t skipped_order_count = 0;  // No rule reads it.
 
@@ -134,6 +135,7 @@ struct State {
   absl::btree_map<DeadManKey, ArmedSwitch> armed_switches;
   std::deque<BlockedId> blocked_id_queue;
   std::deque<AccountIndex> review_queue;  // Accounts whose review levels may be unsafe.
+  std::deque<AccountIndex> id_compaction_queue;
   absl::btree_map<DeadManKey, FiredSwitch> fired_switches;
   // Has an entry for each account with cancelled resting or trigger orders that await removal. Oldest list first.
   absl::btree_map<AccountIndex, CancelledLists> cancelled_orders;

@@ -1,17 +1,11 @@
 #include "exchange/used_ids.hpp"
 
-#include <boost/container/static_vector.hpp>
+#include <boost/container/small_vector.hpp>
 
 #include "exchange/id_series.hpp"
 
 namespace tuvalo::exchange {
 namespace {
-
-// Ids this near to the highest come from a counter, perhaps reordered in transit. They move few runs or none.
-constexpr uint64_t max_counter_distance = 256;
-
-// An account always has fewer runs.
-constexpr size_t max_run_count = 3 * max_scattered_ids;
 
 using RunBytes = boost::container::small_vector<uint8_t, 256>;
 
@@ -36,126 +30,86 @@ uint64_t read_varint(Decoder& decoder) {
 
 }  // namespace
 
-UsedIds::UsedIds(const UsedIds& other)
-    : runs_(other.runs_),
-      buffer_(other.buffer_ ? std::make_unique<Buffer>(*other.buffer_) : nullptr),
-      buffered_count_(other.buffered_count_),
-      recent_period_(other.recent_period_),
-      recent_counts_(other.recent_counts_),
-      insert_count_(other.insert_count_),
-      series_(other.series_) {}
+void UsedIds::push_run(const IdRun& run) {
+  if (highest_run_) lower_runs_.emplace_hint(lower_runs_.end(), highest_run_->last, *highest_run_);
+  highest_run_ = run;
+}
 
-void UsedIds::insert(protocol::ClientOrderId id) {
-  ++insert_count_;
-  if (!buffer_ && (runs_.empty() || id - runs_.back().last + max_counter_distance <= 2 * max_counter_distance)) {
-    insert_into_runs(id);
+void UsedIds::add_run(protocol::ClientOrderId id) {
+  IdRun run{id, id, insert_count_};
+  if (!highest_run_ || id > highest_run_->last) {
+    if (highest_run_ && highest_run_->last + 1 == id) return highest_run_->append_run(run);
+    return push_run(run);
+  }
+  auto next = id == 0 ? lower_runs_.begin() : lower_runs_.lower_bound(id - 1);
+  if (next != lower_runs_.end() && next->first < id) {
+    next->second.append_run(run);
+    run = next->second;
+    next = lower_runs_.erase(next);
+  }
+  IdRun& next_run = next == lower_runs_.end() ? *highest_run_ : next->second;
+  if (next_run.first == id + 1) {
+    run.append_run(next_run);
+    next_run = run;
   } else {
-    if (!buffer_) buffer_ = std::make_unique<Buffer>();
-    const auto [word, mask] = get_filter_bits(id);
-    buffer_->filter[word] |= mask;
-    // A counter that restarted at a higher value needs the buffer no longer.
-    const bool is_counting = buffered_count_ == 1 && buffer_->ids[0] + 1 == id && id > runs_.back().last;
-    buffer_->ids[buffered_count_++] = id;
-    // Joining a run with uncertain ids changes statuses, which must not depend on the time of the merge.
-    const bool must_merge = is_counting || get_status(id + 1) == IdStatus::uncertain;
-    if (must_merge || buffered_count_ == buffer_capacity) merge_buffer();
+    lower_runs_.emplace_hint(next, id, run);
   }
 }
 
-void UsedIds::compact_runs(IdRunLimits limits) {
-  if (buffer_) merge_buffer();
-  if (runs_.size() > limits.skipped_gap_count && compact_id_runs(runs_, series_, limits)) insert_marker();
+IdCompaction UsedIds::compact_runs(IdRunLimits limits) {
+  IdRuns runs;
+  runs.reserve(get_run_count());
+  visit_runs([&](const IdRun& run) { runs.push_back(run); });
+  const IdCompaction result = compact_id_runs(runs, series_, limits);
+  if (runs.size() == get_run_count()) return result;
+  lower_runs_.clear();
+  highest_run_.reset();
+  for (const IdRun& run : runs) push_run(run);
+  if (result.has_forgotten && !contains(forgotten_ids_marker)) add_run(forgotten_ids_marker);
+  return result;
 }
 
-void UsedIds::insert_marker() {
-  if (!contains(forgotten_ids_marker)) insert_into_runs(forgotten_ids_marker);
-}
-
-void UsedIds::merge_buffer() {
-  runs_ = compute_merged_runs();
-  buffer_.reset();
-  buffered_count_ = 0;
-}
-
-void UsedIds::insert_into_runs(protocol::ClientOrderId id) {
-  auto next = runs_.end();
-  while (next != runs_.begin() && next[-1].first > id) --next;
-  const bool extends_previous = next != runs_.begin() && next[-1].last + 1 == id;
-  const bool extends_next = next != runs_.end() && next->first - 1 == id;
-  Run run{id, id, insert_count_};
-  if (extends_next) run.append_run(*next);
-  if (extends_previous) {
-    next[-1].append_run(run);
-    if (extends_next) runs_.erase(next);
-  } else if (extends_next) {
-    *next = run;
-  } else {
-    runs_.insert(next, run);
-  }
-}
-
-UsedIds::Runs UsedIds::compute_merged_runs() const {
-  boost::container::static_vector<Run, buffer_capacity> added;
-  for (const protocol::ClientOrderId id : std::span(buffer_->ids).first(buffered_count_)) {
-    added.push_back({id, id, insert_count_ - buffered_count_ + added.size() + 1});
-  }
-  std::ranges::sort(added, {}, &Run::first);
-
-  Runs merged;
-  merged.reserve(runs_.size() + added.size());
-  const auto append_run = [&](const Run& run) {
-    if (merged.empty() || merged.back().last + 1 != run.first) return merged.push_back(run);
-    merged.back().append_run(run);
-  };
-  auto next = runs_.begin();
-  for (const Run& run : added) {
-    for (; next != runs_.end() && next->first < run.first; ++next) append_run(*next);
-    append_run(run);
-  }
-  std::for_each(next, runs_.end(), append_run);
-  return merged;
+std::vector<std::pair<protocol::ClientOrderId, protocol::ClientOrderId>> UsedIds::list_runs() const {
+  std::vector<std::pair<protocol::ClientOrderId, protocol::ClientOrderId>> bounds;
+  visit_runs([&](const IdRun& run) { bounds.emplace_back(run.first + run.uncertain_count, run.last); });
+  return bounds;
 }
 
 void UsedIds::encode_to(Encoder& encoder) const {
-  const auto write_runs = [&](const Runs& runs) {
-    encoder.write(insert_count_, static_cast<uint32_t>(runs.size()));
-    RunBytes bytes;
-    uint64_t previous_id = 0;
-    for (const Run& run : runs) {
-      append_varint(bytes, run.first - std::exchange(previous_id, run.last));
-      append_varint(bytes, run.last - run.first);
-      append_varint(bytes, insert_count_ - run.last_insert);
-      append_varint(bytes, run.uncertain_count);
-    }
-    encoder.write_bytes({bytes.data(), bytes.size()});
-    encoder.write(recent_period_, recent_counts_);
-    encoder.write(series_);
-  };
-  buffer_ ? write_runs(compute_merged_runs()) : write_runs(runs_);
+  encoder.write(insert_count_, static_cast<uint32_t>(get_run_count()));
+  RunBytes bytes;
+  uint64_t previous_id = 0;
+  visit_runs([&](const IdRun& run) {
+    append_varint(bytes, run.first - std::exchange(previous_id, run.last));
+    append_varint(bytes, run.last - run.first);
+    append_varint(bytes, insert_count_ - run.last_insert);
+    append_varint(bytes, run.uncertain_count);
+  });
+  encoder.write_bytes({bytes.data(), bytes.size()});
+  encoder.write(recent_period_, recent_counts_);
+  encoder.write(series_);
 }
 
 void UsedIds::decode_from(Decoder& decoder) {
   *this = {};
   decoder.read(insert_count_);
-  for (auto count = decoder.read<uint32_t>(); count > 0 && decoder.is_valid(); --count) {
-    const uint64_t first = (runs_.empty() ? 0 : runs_.back().last) + read_varint(decoder);
-    runs_.push_back({first, first + read_varint(decoder), insert_count_ - read_varint(decoder)});
-    runs_.back().uncertain_count = read_varint(decoder);
+  auto count = decoder.read<uint32_t>();
+  if (count >= max_id_runs) decoder.fail("an account has too many id runs");
+  for (; count > 0 && decoder.is_valid(); --count) {
+    const uint64_t first = (highest_run_ ? highest_run_->last : 0) + read_varint(decoder);
+    const IdRun run{first, first + read_varint(decoder), insert_count_ - read_varint(decoder), read_varint(decoder)};
+    const bool follows_previous = !highest_run_ || (first > 0 && first - 1 > highest_run_->last);
+    if (first > run.last || run.uncertain_count > run.last - first || run.last_insert > insert_count_ ||
+        !follows_previous) {
+      return decoder.fail("an account's id runs are not canonical");
+    }
+    push_run(run);
   }
   decoder.read(recent_period_, recent_counts_);
   decoder.read(series_);
   const auto is_invalid = [](const IdSeries& series) { return series.step < 2 || !series.contains(series.last); };
-  if (series_.size() > (runs_.empty() ? 0 : max_id_series_count) || std::ranges::any_of(series_, is_invalid))
+  if (series_.size() > (highest_run_ ? max_id_series_count : 0) || std::ranges::any_of(series_, is_invalid))
     decoder.fail("an account's id series are invalid");
-  if (runs_.size() >= max_run_count) decoder.fail("an account has too many id runs");
-  for (size_t index = 0; index < runs_.size(); ++index) {
-    const Run& run = runs_[index];
-    const bool follows_previous = index == 0 || (run.first > 0 && run.first - 1 > runs_[index - 1].last);
-    if (run.first > run.last || run.uncertain_count > run.last - run.first || run.last_insert > insert_count_ ||
-        !follows_previous) {
-      decoder.fail("an account's id runs are not canonical");
-    }
-  }
 }
 
 }  // namespace tuvalo::exchange

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <random>
+#include <set>
 
 #include "exchange/limits.hpp"
 
@@ -23,21 +24,18 @@ TEST(UsedIds, MergesIdsThatArriveOutOfOrder) {
   EXPECT_LT(encode(ids).size(), 64);
 }
 
-// Decoding empties the buffer, so `unbuffered` merges every id by itself.
-TEST(UsedIds, BatchedMergesEqualSingleMerges) {
+TEST(UsedIds, AgreesWithASetAcrossTheEndsOfTheRange) {
   for (const uint64_t id_range : {3'000U, 12'000U, 1'000'000U}) {
     std::mt19937_64 random(id_range);
     UsedIds ids;
-    UsedIds unbuffered;
+    std::set<uint64_t> expected;
     for (int step = 0; step < 5'000; ++step) {
       const uint64_t id = random() % id_range - id_range / 2;
-      ASSERT_EQ(ids.contains(id), unbuffered.contains(id));
-      if (ids.contains(id)) continue;
+      ASSERT_EQ(ids.contains(id), expected.contains(id));
+      if (!expected.insert(id).second) continue;
       ids.insert(id);
-      unbuffered.insert(id);
-      const Bytes expected = encode(unbuffered);
-      ASSERT_EQ(encode(UsedIds(ids)), expected);
-      unbuffered = decode<UsedIds>(expected).value();
+      const Bytes bytes = encode(ids);
+      ASSERT_EQ(encode(decode<UsedIds>(bytes).value()), bytes);
     }
   }
 }
@@ -46,13 +44,15 @@ TEST(UsedIds, CountersOfAnyStepAreNeverForgottenInBoundedState) {
   std::mt19937_64 random(1);
   std::vector<uint64_t> history;
   UsedIds ids;
+  size_t threshold = 0;
   while (history.size() < 200'000) {
     const uint64_t step = 1 + random() % (2 << random() % 12);
     const uint64_t max_skip = 1 << random() % 8;
     for (uint64_t id = random() >> (24 + random() % 30); random() % 500 != 0; id += step * (1 + random() % max_skip)) {
       if (ids.contains(id)) continue;
       ids.insert(history.emplace_back(id));
-      if (ids.is_compaction_due()) ids.compact_runs({base_id_runs, base_scattered_ids});
+      if (ids.get_run_count() >= threshold)
+        threshold = ids.compact_runs({base_id_runs, base_scattered_ids}).next_run_count;
     }
     ids = decode<UsedIds>(encode(ids)).value();
     ASSERT_LE(ids.list_runs().size(), base_scattered_ids + 64);
@@ -65,11 +65,13 @@ TEST(UsedIds, DecodingChangesNoStatus) {
   constexpr uint64_t id_count = 3'000;
   std::mt19937_64 random(1);
   UsedIds ids;
+  size_t threshold = 0;
   for (int step = 0; step < 3'000; ++step) {
     const uint64_t id = first_id + random() % id_count;
     if (ids.contains(id)) continue;
     ids.insert(id);
-    if (ids.is_compaction_due()) ids.compact_runs({base_id_runs, base_scattered_ids});
+    if (ids.get_run_count() >= threshold)
+      threshold = ids.compact_runs({base_id_runs, base_scattered_ids}).next_run_count;
     const UsedIds decoded = decode<UsedIds>(encode(ids)).value();
     for (uint64_t other = first_id; other < first_id + id_count; ++other)
       ASSERT_EQ(ids.get_status(other), decoded.get_status(other));

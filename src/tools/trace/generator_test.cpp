@@ -135,7 +135,7 @@ TEST(Generator, CascadeHasTheSameStateHashEverywhere) {
   const auto source = make_workload({Profile::cascade, 2'000, 20, 1, 10'000'000, {{0, 10'000}}}).value();
   const ReplayReport report = replay_source(*source, {}).value();
   EXPECT_GE(report.refusal_counts.size(), 2);
-  EXPECT_EQ(to_hex(report.state_hash), "0c0fea2bcec6a04f720d8fddf15fb5e6eddd01682d2057b81993c697cab3e7f2");
+  EXPECT_EQ(to_hex(report.state_hash), "2dc0055eec871301e9b4c4ee6f2de66daffc90a8b17b77d6d72be58600db175e");
 }
 
 TEST(Generator, InvalidOptionsAreNamed) {
