@@ -12,22 +12,46 @@ struct SessionHeader {
   uint64_t sequence;
 };
 
-using Plaintext = FixedBytes<sizeof(SignedAction)>;
+using SessionHeaderBytes = FixedBytes<sizeof(SessionHeader)>;
 
-template <class Header>
-struct BasicEnvelopeFields {
+struct EnvelopePrefix {
   uint32_t key_epoch;
-  Header session_header;
+  SessionHeaderBytes session_header;
+};
+
+// The plaintext before the slots.
+struct BundleFields {
+  BundleHeaderBytes header;
+  PublicKey signer;
+  Signature signature;
+  Salt salt;
+};
+static_assert(sizeof(EnvelopePrefix) + sizeof(BundleFields) + aes_tag_size == compute_envelope_size(0));
+
+struct BundlePlaintext {
+  BundleFields fields;
+  std::array<ActionSlot, max_bundle_slot_count> slots;
+
+  MutableByteView get_bytes(size_t slot_count) {
+    return {reinterpret_cast<uint8_t*>(this), sizeof fields + slot_count * sizeof(ActionSlot)};
+  }
+};
+
+EnvelopePrefix read_prefix(const Envelope& envelope) {
+  EnvelopePrefix prefix{};
+  if (envelope.size() >= sizeof prefix) std::memcpy(&prefix, envelope.data(), sizeof prefix);
+  return prefix;
+}
+
+struct MaskedEnvelopeFields {
+  uint32_t key_epoch;
+  AesSiv::Sealed session_header;
   Hash commitment;
-  FixedBytes<sizeof(Plaintext) + aes_tag_size> ciphertext;
+  FixedBytes<sizeof(SignedAction) + aes_tag_size> ciphertext;
   Proof proof;
 };
-using EnvelopeFields = BasicEnvelopeFields<FixedBytes<sizeof(SessionHeader)>>;
 
-auto split_fields(const Envelope& envelope) { return std::bit_cast<EnvelopeFields>(envelope); }
-auto split_fields(const MaskedEnvelope& envelope) {
-  return std::bit_cast<BasicEnvelopeFields<AesSiv::Sealed>>(envelope);
-}
+auto split_fields(const MaskedEnvelope& envelope) { return std::bit_cast<MaskedEnvelopeFields>(envelope); }
 
 Hash make_session_info(const Hash& chain_id, uint32_t key_epoch) {
   return hash_encoded("tuvalo/envelope-session", chain_id, key_epoch);
@@ -35,10 +59,13 @@ Hash make_session_info(const Hash& chain_id, uint32_t key_epoch) {
 
 }  // namespace
 
-uint32_t get_key_epoch(const Envelope& envelope) { return split_fields(envelope).key_epoch; }
+size_t count_slots(const Envelope& envelope) {
+  const size_t slot_count = (envelope.size() - compute_envelope_size(0)) / (sizeof(ActionSlot) + sizeof(Proof));
+  return is_valid_slot_count(slot_count) && envelope.size() == compute_envelope_size(slot_count) ? slot_count : 0;
+}
+
+uint32_t get_key_epoch(const Envelope& envelope) { return read_prefix(envelope).key_epoch; }
 uint32_t get_key_epoch(const MaskedEnvelope& envelope) { return split_fields(envelope).key_epoch; }
-Hash get_commitment(const Envelope& envelope) { return split_fields(envelope).commitment; }
-Proof get_proof(const Envelope& envelope) { return split_fields(envelope).proof; }
 Proof get_proof(const MaskedEnvelope& envelope) { return split_fields(envelope).proof; }
 
 ProofStatement make_proof_statement(const MaskedEnvelope& envelope) {
@@ -47,11 +74,9 @@ ProofStatement make_proof_statement(const MaskedEnvelope& envelope) {
 }
 
 struct EnvelopeSealer::State {
-  Hash chain_id;
   uint32_t key_epoch;
   SessionHeader next_header;
   HpkeContext context;
-  Prover prover;
   AesGcm cipher;
 };
 
@@ -61,30 +86,36 @@ EnvelopeSealer& EnvelopeSealer::operator=(EnvelopeSealer&&) noexcept = default;
 EnvelopeSealer::~EnvelopeSealer() = default;
 
 Result<EnvelopeSealer> EnvelopeSealer::create(const Hash& chain_id, uint32_t key_epoch,
-                                              const EpochPublicKeys& epoch_keys, uint32_t proof_iteration_count,
-                                              RandomSource& random) {
+                                              const EpochPublicKeys& epoch_keys, RandomSource& random) {
   const auto ephemeral = X25519KeyPair::from_secret(SecretKey(random.generate_bytes<32>()));
   const auto context = set_up_hpke_sender(ephemeral, epoch_keys.envelope_key, make_session_info(chain_id, key_epoch));
   if (!context) return make_error("the envelope key of epoch {} is a point of small order", key_epoch);
-  return EnvelopeSealer(std::make_unique<State>(
-      State{chain_id, key_epoch, {ephemeral.public_key, 0}, *context, Prover(proof_iteration_count), AesGcm()}));
+  return EnvelopeSealer(std::make_unique<State>(State{key_epoch, {ephemeral.public_key, 0}, *context, AesGcm()}));
 }
 
 uint32_t EnvelopeSealer::get_key_epoch() const { return state_->key_epoch; }
 
-Envelope EnvelopeSealer::seal(const SignedAction& signed_action) {
-  EnvelopeFields fields{.key_epoch = state_->key_epoch,
-                        .session_header = std::bit_cast<FixedBytes<sizeof(SessionHeader)>>(state_->next_header),
-                        .commitment = compute_commitment(state_->chain_id, signed_action)};
+Envelope EnvelopeSealer::seal(const ProvenBundle& proven) {
+  TUVALO_ASSERT(proven.has_valid_counts());
+  const auto& [header, signer, signature, salt, slots] = proven.bundle;
+  BundlePlaintext plaintext;
+  plaintext.fields = {header, signer, signature, salt};
+  std::ranges::copy(slots, plaintext.slots.begin());
+  const ByteView plaintext_bytes = plaintext.get_bytes(slots.size());
+
+  Envelope envelope(compute_envelope_size(slots.size()));
+  const EnvelopePrefix prefix{state_->key_epoch, std::bit_cast<SessionHeaderBytes>(state_->next_header)};
+  std::memcpy(envelope.data(), &prefix, sizeof prefix);
+  const MutableByteView sealed = std::span(envelope).subspan(sizeof prefix, plaintext_bytes.size() + aes_tag_size);
   const GcmNonce nonce = state_->context.compute_nonce(state_->next_header.sequence++);
-  state_->cipher.seal(state_->context.key, nonce, fields.commitment, std::bit_cast<Plaintext>(signed_action),
-                      fields.ciphertext);
-  fields.proof = state_->prover.prove({fields.commitment});
-  return std::bit_cast<Envelope>(fields);
+  state_->cipher.seal(state_->context.key, nonce, {}, plaintext_bytes, sealed);
+  std::ranges::copy(view_bytes(proven.proofs), std::to_address(sealed.end()));
+  return envelope;
 }
 
 std::string_view get_name(EnvelopeError error) {
-  constexpr std::array<std::string_view, 5> names{"wrong_key_epoch", "invalid_mask", "invalid_encapsulated_key",
+  constexpr std::array<std::string_view, 6> names{"invalid_size",      "wrong_key_epoch",
+                                                  "invalid_mask",      "invalid_encapsulated_key",
                                                   "decryption_failed", "commitment_mismatch"};
   return names.at(static_cast<size_t>(error));
 }
@@ -98,22 +129,15 @@ struct EnvelopeOpener::State {
     return context;
   }
 
-  Result<SignedAction, EnvelopeError> decrypt(const EnvelopeFields& fields) {
-    if (fields.key_epoch != key_epoch) return tl::unexpected(EnvelopeError::wrong_key_epoch);
-    const auto header = std::bit_cast<SessionHeader>(fields.session_header);
+  Result<void, EnvelopeError> decrypt(const SessionHeaderBytes& header_bytes, ByteView associated_data, ByteView sealed,
+                                      MutableByteView plaintext) {
+    const auto header = std::bit_cast<SessionHeader>(header_bytes);
     const std::optional<HpkeContext> context = find_or_set_up_session(header.encapsulated_key);
     if (!context) return tl::unexpected(EnvelopeError::invalid_encapsulated_key);
-
-    Plaintext plaintext;
-    const GcmNonce nonce = context->compute_nonce(header.sequence);
-    if (!cipher.open(context->key, nonce, fields.commitment, fields.ciphertext, plaintext)) {
+    if (!cipher.open(context->key, context->compute_nonce(header.sequence), associated_data, sealed, plaintext)) {
       return tl::unexpected(EnvelopeError::decryption_failed);
     }
-    const auto signed_action = std::bit_cast<SignedAction>(plaintext);
-    if (compute_commitment(chain_id, signed_action) != fields.commitment) {
-      return tl::unexpected(EnvelopeError::commitment_mismatch);
-    }
-    return signed_action;
+    return {};
   }
 
   Hash chain_id;
@@ -140,11 +164,22 @@ uint32_t EnvelopeOpener::get_key_epoch() const { return state_->key_epoch; }
 
 uint64_t EnvelopeOpener::get_key_exchange_count() const { return state_->key_exchange_count; }
 
-Result<PlainOrder, EnvelopeError> EnvelopeOpener::open(const Envelope& envelope) {
-  const EnvelopeFields fields = split_fields(envelope);
-  const SignedAction signed_action = TUVALO_TRY(state_->decrypt(fields));
-  const WitnessDigest witness_digest = compute_witness_digest(fields.commitment, signed_action.signature, fields.proof);
-  return PlainOrder{signed_action, fields.proof, {fields.commitment, witness_digest}};
+Result<PlainBundlePtr, EnvelopeError> EnvelopeOpener::open(const Envelope& envelope) {
+  const size_t slot_count = count_slots(envelope);
+  if (slot_count == 0) return tl::unexpected(EnvelopeError::invalid_size);
+  const EnvelopePrefix prefix = read_prefix(envelope);
+  if (prefix.key_epoch != state_->key_epoch) return tl::unexpected(EnvelopeError::wrong_key_epoch);
+  BundlePlaintext plaintext;
+  const MutableByteView plaintext_bytes = plaintext.get_bytes(slot_count);
+  const ByteView sealed = std::span(envelope).subspan(sizeof prefix, plaintext_bytes.size() + aes_tag_size);
+  TUVALO_TRY(state_->decrypt(prefix.session_header, {}, sealed, plaintext_bytes));
+
+  const auto& [header, signer, signature, salt] = plaintext.fields;
+  ProvenBundle proven{
+      {header, signer, signature, salt, {plaintext.slots.begin(), plaintext.slots.begin() + slot_count}},
+      std::vector<Proof>(slot_count)};
+  std::ranges::copy(std::span(envelope).last(slot_count * sizeof(Proof)), view_mutable_bytes(proven.proofs).begin());
+  return make_plain_bundle(state_->chain_id, std::move(proven));
 }
 
 Result<SignedAction, EnvelopeError> EnvelopeOpener::open(const MaskedEnvelope& envelope) {
@@ -152,7 +187,13 @@ Result<SignedAction, EnvelopeError> EnvelopeOpener::open(const MaskedEnvelope& e
   if (fields.key_epoch != state_->key_epoch) return tl::unexpected(EnvelopeError::wrong_key_epoch);
   const auto session_header = state_->mask_cipher.open(fields.session_header);
   if (!session_header) return tl::unexpected(EnvelopeError::invalid_mask);
-  return state_->decrypt({fields.key_epoch, *session_header, fields.commitment, fields.ciphertext, fields.proof});
+  FixedBytes<sizeof(SignedAction)> plaintext;
+  TUVALO_TRY(state_->decrypt(*session_header, fields.commitment, fields.ciphertext, plaintext));
+  const auto order = std::bit_cast<SignedAction>(plaintext);
+  if (compute_commitment(state_->chain_id, order.salt, order.signer, order.action) != fields.commitment) {
+    return tl::unexpected(EnvelopeError::commitment_mismatch);
+  }
+  return order;
 }
 
 }  // namespace tuvalo::crypto

@@ -1,27 +1,30 @@
-// The fixed-size encrypted form in which a trader sends one order to validators. It is never published.
+// The encrypted form in which a trader sends a bundle to its ingress. It is never published.
 //
 //   offset 0    key epoch, u32
 //          4    session header: encapsulated key 32, sequence u64
-//          44   commitment
-//          76   ciphertext of action 100, signer 32, signature 64, salt 16; then the AES-GCM tag 16
-//          304  proof
+//          44   ciphertext of header 52, signer 32, signature 64, salt 16 and the slots; then the AES-GCM tag 16
+//               one proof for each slot
 #pragma once
 
+#include "crypto/bundle.hpp"
 #include "crypto/epoch_key.hpp"
-#include "crypto/order.hpp"
+#include "crypto/single_orders.hpp"
 
 namespace tuvalo::crypto {
 
-inline constexpr size_t envelope_size = 432;
-using Envelope = FixedBytes<envelope_size>;
-// What blocks of protocol version 1 hold: an envelope whose session header is encrypted with AES-SIV, and whose proof
-// also binds its ciphertext.
-using MaskedEnvelope = FixedBytes<envelope_size + 16>;
-
+using Envelope = Bytes;
+constexpr size_t compute_envelope_size(size_t slot_count) {
+  return 224 + slot_count * (sizeof(ActionSlot) + sizeof(Proof));
+}
+// Zero if no bundle has an envelope of this size.
+size_t count_slots(const Envelope& envelope);
+// Zero if the envelope is too short.
 uint32_t get_key_epoch(const Envelope& envelope);
+
+// What blocks of protocol version 1 hold: one order, with a session header that is encrypted with AES-SIV, and a proof
+// that also binds its ciphertext.
+using MaskedEnvelope = FixedBytes<448>;
 uint32_t get_key_epoch(const MaskedEnvelope& envelope);
-Hash get_commitment(const Envelope& envelope);
-Proof get_proof(const Envelope& envelope);
 Proof get_proof(const MaskedEnvelope& envelope);
 ProofStatement make_proof_statement(const MaskedEnvelope& envelope);
 
@@ -30,15 +33,14 @@ class EnvelopeSealer {
  public:
   // Costs one key exchange. Fails if the envelope key of `epoch_keys` is a point of small order.
   [[nodiscard]] static Result<EnvelopeSealer> create(const Hash& chain_id, uint32_t key_epoch,
-                                                     const EpochPublicKeys& epoch_keys, uint32_t proof_iteration_count,
-                                                     RandomSource& random);
+                                                     const EpochPublicKeys& epoch_keys, RandomSource& random);
   EnvelopeSealer(EnvelopeSealer&&) noexcept;
   EnvelopeSealer& operator=(EnvelopeSealer&&) noexcept;
   ~EnvelopeSealer();
 
   uint32_t get_key_epoch() const;
-  // Also makes the proof. An action may be sealed any number of times, by any session.
-  Envelope seal(const SignedAction& signed_action);
+  // Requires proven.has_valid_counts(). A bundle may be sealed any number of times, by any session.
+  Envelope seal(const ProvenBundle& proven);
 
  private:
   struct State;
@@ -47,6 +49,7 @@ class EnvelopeSealer {
 };
 
 enum class EnvelopeError : uint8_t {
+  invalid_size,
   wrong_key_epoch,
   invalid_mask,
   invalid_encapsulated_key,
@@ -71,8 +74,8 @@ class EnvelopeOpener {
 
   uint32_t get_key_epoch() const;
 
-  // Both decrypt and check the commitment, but neither the signature nor the proof.
-  [[nodiscard]] Result<PlainOrder, EnvelopeError> open(const Envelope& envelope);
+  // Both decrypt, and check neither the signature nor a proof.
+  [[nodiscard]] Result<PlainBundlePtr, EnvelopeError> open(const Envelope& envelope);
   [[nodiscard]] Result<SignedAction, EnvelopeError> open(const MaskedEnvelope& envelope);
 
   // The number of cache misses so far, each about 50 times the cost of a hit.

@@ -1,5 +1,7 @@
 #include "crypto/sealed_orders.hpp"
 
+#include <numeric>
+
 #include "crypto/aes.hpp"
 
 namespace tuvalo::crypto {
@@ -8,55 +10,153 @@ namespace {
 constexpr std::string_view entry_key_purpose = "batch/entries";
 constexpr std::string_view signature_key_purpose = "batch/signatures";
 
+struct EntryFields {
+  BundleEntry bundle;
+  FixedBytes<sizeof(SealedEntry) - sizeof(BundleEntry) - sizeof(ActionSlot)> padding{};
+  ActionSlot slot{};
+};
+
+// The bytes of an entry or a witness that are no padding: one range in a bundle's first slot, and the end of each slot.
+template <class Item>
+struct ItemShape {
+  size_t bundle_offset = 0;
+  size_t bundle_size = 0;
+  size_t slot_size = 0;
+  uint8_t keystream_id = 0;
+
+  size_t count_bytes(const PaddingLayout& layout) const {
+    return layout.slot_counts.size() * bundle_size + layout.count_slots() * slot_size;
+  }
+
+  // Calls `visit` with each such range of `items`.
+  void visit_ranges(const PaddingLayout& layout, auto items, const auto& visit) const {
+    auto item = items.begin();
+    for (const uint8_t slot_count : layout.slot_counts) {
+      visit(std::span(*item).subspan(bundle_offset, bundle_size));
+      for (const auto end = item + slot_count; item != end; ++item) visit(std::span(*item).last(slot_size));
+    }
+  }
+
+  Bytes strip_items(const PaddingLayout& layout, std::span<const Item> items) const {
+    Bytes stripped(count_bytes(layout));
+    auto output = stripped.begin();
+    visit_ranges(layout, items, [&](ByteView range) { output = std::ranges::copy(range, output).out; });
+    return stripped;
+  }
+
+  std::optional<std::vector<Item>> pad_items(const PaddingLayout& layout, ByteView stripped) const {
+    if (stripped.size() != count_bytes(layout) || !std::ranges::all_of(layout.slot_counts, is_valid_slot_count))
+      return std::nullopt;
+    std::vector<Item> items(layout.count_slots());
+    apply_aes_ctr(AesKey(layout.seed), {keystream_id}, view_mutable_bytes(items));
+    auto input = stripped.begin();
+    visit_ranges(layout, std::span(items),
+                 [&](MutableByteView range) { input = std::ranges::copy_n(input, range.size(), range.begin()).in; });
+    return items;
+  }
+};
+
+constexpr ItemShape<SealedEntry> entry_shape{0, sizeof(BundleEntry), sizeof(ActionSlot), 1};
+constexpr ItemShape<SealedWitness> witness_shape{offsetof(Witness, signature), sizeof(Signature), sizeof(Proof), 2};
+
 template <class T>
 void apply_keystream(const EpochSecret& secret, std::string_view purpose, const AesBlock& nonce,
                      std::vector<T>& values) {
-  static_assert(std::has_unique_object_representations_v<T>);
   const AesKey key(truncate_bytes<sizeof(AesBlock)>(secret.compute_prf(purpose)));
-  apply_aes_ctr(key, nonce, {reinterpret_cast<uint8_t*>(values.data()), values.size() * sizeof(T)});
+  apply_aes_ctr(key, nonce, view_mutable_bytes(values));
+}
+
+template <class T>
+std::vector<T> decrypt_entries(const EpochSecret& secret, const SealedEntries& sealed) {
+  std::vector<T> entries;
+  entries.reserve(sealed.entries.size());
+  for (const SealedEntry& entry : sealed.entries) entries.push_back(std::bit_cast<T>(entry));
+  apply_keystream(secret, entry_key_purpose, sealed.nonce, entries);
+  return entries;
+}
+
+std::vector<SealedEntry> seal_entries(const EpochSecret& secret, const SealedEntries& sealed,
+                                      std::span<const PlainBundlePtr> bundles) {
+  std::vector<SealedEntry> entries;
+  entries.reserve(sealed.layout->count_slots());
+  for (const PlainBundlePtr& plain : bundles) {
+    const BundleEntry entry = make_entry(*plain);
+    for (const ActionSlot& slot : plain->bundle.slots)
+      entries.push_back(std::bit_cast<SealedEntry>(EntryFields{entry, {}, slot}));
+  }
+  apply_keystream(secret, entry_key_purpose, sealed.nonce, entries);
+  return pad_entries(*sealed.layout, strip_padding(*sealed.layout, entries)).value();
+}
+
+std::vector<SealedWitness> seal_witnesses(const EpochSecret& secret, const SealedEntries& sealed,
+                                          std::span<const PlainBundlePtr> bundles) {
+  std::vector<Signature> signatures;
+  signatures.reserve(sealed.entries.size());
+  for (const PlainBundlePtr& plain : bundles)
+    signatures.insert(signatures.end(), plain->get_slot_count(), plain->bundle.signature);
+  apply_keystream(secret, signature_key_purpose, sealed.nonce, signatures);
+
+  Bytes stripped;
+  stripped.reserve(witness_shape.count_bytes(*sealed.layout));
+  size_t index = 0;
+  for (const PlainBundlePtr& plain : bundles) {
+    for (const ByteView bytes : {ByteView(signatures[index]), view_bytes(plain->proofs)})
+      stripped.insert(stripped.end(), bytes.begin(), bytes.end());
+    index += plain->get_slot_count();
+  }
+  std::vector<SealedWitness> witnesses = pad_witnesses(*sealed.layout, stripped).value();
+  auto witness = witnesses.begin();
+  for (const PlainBundlePtr& plain : bundles) {
+    for (size_t slot_index = 0; slot_index < plain->get_slot_count(); ++slot_index)
+      std::ranges::copy(compute_commitment(plain->digest, slot_index), (witness++)->begin());
+  }
+  return witnesses;
 }
 
 }  // namespace
 
-OrderEntry make_entry(const PlainOrder& order) {
-  const SignedAction& signed_action = order.signed_action;
-  return {signed_action.action, signed_action.signer, signed_action.salt, order.fingerprint.witness_digest};
+BundleEntry make_entry(const PlainBundle& plain) {
+  const SignedBundle& bundle = plain.bundle;
+  return {bundle.header, bundle.signer, bundle.salt, plain.fingerprint.witness_digest,
+          static_cast<uint8_t>(bundle.slots.size())};
 }
 
-Witness make_witness(const PlainOrder& order) {
-  return {order.fingerprint.commitment, order.signed_action.signature, order.proof};
-}
+size_t PaddingLayout::count_slots() const { return std::reduce(slot_counts.begin(), slot_counts.end(), size_t{0}); }
 
-SealedOrders seal_orders(const EpochSecret& secret, uint32_t key_epoch, std::span<const PlainOrder> orders) {
-  SealedOrders sealed{{key_epoch}};
-  std::vector<Signature> signatures;
-  signatures.reserve(orders.size());
-  sealed.entries.entries.reserve(orders.size());
-  Hasher nonce_hasher("tuvalo/batch-nonce");
-  nonce_hasher.update(secret.compute_prf("batch/nonce"));
-  for (const PlainOrder& order : orders) {
-    nonce_hasher.update(order.fingerprint.get_bytes());
-    signatures.push_back(order.signed_action.signature);
-    sealed.entries.entries.push_back(std::bit_cast<SealedEntry>(make_entry(order)));
+SealedOrders seal_bundles(const EpochSecret& secret, uint32_t key_epoch, std::span<const PlainBundlePtr> bundles) {
+  auto layout = std::make_shared<PaddingLayout>();
+  layout->slot_counts.reserve(bundles.size());
+  Hasher hasher("tuvalo/batch-nonce");
+  hasher.update(secret.compute_prf("batch/nonce"));
+  for (const PlainBundlePtr& plain : bundles) {
+    hasher.update(plain->fingerprint.get_bytes());
+    layout->slot_counts.push_back(static_cast<uint8_t>(plain->get_slot_count()));
   }
-  sealed.entries.nonce = truncate_bytes<sizeof(AesBlock)>(nonce_hasher.finish());
-  apply_keystream(secret, entry_key_purpose, sealed.entries.nonce, sealed.entries.entries);
-  apply_keystream(secret, signature_key_purpose, sealed.entries.nonce, signatures);
-
-  sealed.witnesses.reserve(orders.size());
-  for (size_t i = 0; i < orders.size(); ++i) {
-    sealed.witnesses.push_back(
-        std::bit_cast<SealedWitness>(Witness{orders[i].fingerprint.commitment, signatures[i], orders[i].proof}));
-  }
-  return sealed;
+  // The nonce is published, and shows nothing of the hash's other half.
+  const auto [nonce, seed] = std::bit_cast<std::array<AesBlock, 2>>(hasher.finish());
+  layout->seed = seed;
+  SealedEntries sealed{.key_epoch = key_epoch, .nonce = nonce, .has_bundles = true, .layout = std::move(layout)};
+  sealed.entries = seal_entries(secret, sealed, bundles);
+  std::vector<SealedWitness> witnesses = seal_witnesses(secret, sealed, bundles);
+  return {std::move(sealed), std::move(witnesses)};
 }
 
-std::vector<OrderEntry> open_entries(const EpochSecret& secret, const SealedEntries& sealed) {
-  std::vector<OrderEntry> entries;
-  entries.reserve(sealed.entries.size());
-  for (const SealedEntry& entry : sealed.entries) entries.push_back(std::bit_cast<OrderEntry>(entry));
-  apply_keystream(secret, entry_key_purpose, sealed.nonce, entries);
-  return entries;
+OpenedBundles open_bundles(const EpochSecret& secret, const SealedEntries& sealed) {
+  if (!sealed.has_bundles) return {};
+  const auto entries = decrypt_entries<EntryFields>(secret, sealed);
+  OpenedBundles opened;
+  opened.slots.reserve(entries.size());
+  for (const EntryFields& entry : entries) opened.slots.push_back(entry.slot);
+  for (uint32_t index = 0; index < entries.size(); index += entries[index].bundle.slot_count) {
+    const BundleEntry& entry = entries[index].bundle;
+    if (!is_valid_slot_count(entry.slot_count) || index + entry.slot_count > entries.size()) break;
+    opened.bundles.push_back({entry, index});
+  }
+  return opened;
+}
+
+std::vector<OrderEntry> open_single_orders(const EpochSecret& secret, const SealedEntries& sealed) {
+  return sealed.has_bundles ? std::vector<OrderEntry>() : decrypt_entries<OrderEntry>(secret, sealed);
 }
 
 std::vector<Witness> open_witnesses(const EpochSecret& secret, const SealedEntries& sealed,
@@ -72,5 +172,26 @@ std::vector<Witness> open_witnesses(const EpochSecret& secret, const SealedEntri
   for (size_t i = 0; i < opened.size(); ++i) opened[i].signature = signatures[i];
   return opened;
 }
+
+Bytes strip_padding(const PaddingLayout& layout, std::span<const SealedEntry> entries) {
+  return entry_shape.strip_items(layout, entries);
+}
+
+Bytes strip_padding(const PaddingLayout& layout, std::span<const SealedWitness> witnesses) {
+  return witness_shape.strip_items(layout, witnesses);
+}
+
+std::optional<std::vector<SealedEntry>> pad_entries(const PaddingLayout& layout, ByteView stripped) {
+  return entry_shape.pad_items(layout, stripped);
+}
+
+std::optional<std::vector<SealedWitness>> pad_witnesses(const PaddingLayout& layout, ByteView stripped) {
+  auto witnesses = witness_shape.pad_items(layout, stripped);
+  if (!witnesses) return std::nullopt;
+  for (SealedWitness& witness : *witnesses) std::fill_n(witness.begin(), sizeof(Hash), 0);
+  return witnesses;
+}
+
+size_t count_stripped_entry_bytes(const PaddingLayout& layout) { return entry_shape.count_bytes(layout); }
 
 }  // namespace tuvalo::crypto

@@ -22,6 +22,17 @@ using FixedBytes = std::array<uint8_t, N>;
 inline ByteView to_bytes(std::string_view text) { return {reinterpret_cast<const uint8_t*>(text.data()), text.size()}; }
 inline std::string_view to_text(ByteView bytes) { return {reinterpret_cast<const char*>(bytes.data()), bytes.size()}; }
 
+// The memory of a contiguous range of values without padding.
+template <class Range>
+ByteView view_bytes(const Range& values) {
+  static_assert(std::has_unique_object_representations_v<typename Range::value_type>);
+  return {reinterpret_cast<const uint8_t*>(values.data()), values.size() * sizeof(typename Range::value_type)};
+}
+template <class T>
+MutableByteView view_mutable_bytes(std::vector<T>& values) {
+  return {reinterpret_cast<uint8_t*>(values.data()), view_bytes(values).size()};
+}
+
 std::string to_hex(ByteView bytes);
 // Accepts either letter case.
 [[nodiscard]] Result<Bytes> parse_hex(std::string_view text);

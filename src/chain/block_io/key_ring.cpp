@@ -25,24 +25,54 @@ void open_envelopes(const EpochKey& key, const BatchBody& body, const auto& visi
   }
 }
 
+void add_bundle_items(const DecryptedBatch& decrypted, std::span<const crypto::Witness> witnesses,
+                      VerificationItems& items) {
+  std::vector<crypto::Proof> proofs(witnesses.size());
+  std::ranges::transform(witnesses, proofs.begin(), &crypto::Witness::proof);
+  for (const auto& [entry, first_index] : decrypted.bundles) {
+    const auto commitments = std::span(decrypted.commitments).subspan(first_index, entry.slot_count);
+    const auto bundle_witnesses = witnesses.subspan(first_index, entry.slot_count);
+    const crypto::Signature& signature = bundle_witnesses.front().signature;
+    if (!std::ranges::equal(commitments, bundle_witnesses, {}, {}, &crypto::Witness::commitment) ||
+        entry.witness_digest !=
+            crypto::compute_witness_digest(commitments.front(), signature,
+                                           std::span(proofs).subspan(first_index, entry.slot_count)))
+      continue;
+    for (size_t i = 0; i < entry.slot_count; ++i) items[first_index + i] = {{commitments[i]}, proofs[first_index + i]};
+    items[first_index]->authorization = {entry.signer, signature};
+  }
+}
+
 void add_verification_items(const EpochKey& key, const Batch& batch,
                             std::span<const crypto::SealedWitness> sealed_witnesses, VerificationItems& items) {
   open_envelopes(key, batch.body, [&](size_t i, const crypto::SignedAction& action) {
     const auto [statement, proof] = batch.body.get_public_proof(i);
-    items[i] = {statement, proof, action.signer, action.signature};
+    items[i] = {statement, proof, {{action.signer, action.signature}}};
   });
-  const auto orders = key.open_batch(batch);
+  const DecryptedBatchPtr decrypted = key.open_batch(batch);
   const auto witnesses = crypto::open_witnesses(key.get_secret(), batch.body.orders.entries, sealed_witnesses);
+  if (witnesses.size() != batch.body.orders.entries.entries.size()) return;
+  if (batch.body.orders.entries.has_bundles) return add_bundle_items(*decrypted, witnesses, items);
   for (size_t i = 0; i < witnesses.size(); ++i) {
     const auto& [commitment, signature, proof] = witnesses[i];
-    const DecryptedOrder& order = *(*orders)[i];
+    const DecryptedOrder& order = *decrypted->single_orders[i];
     const crypto::OrderFingerprint fingerprint{commitment,
-                                               crypto::compute_witness_digest(commitment, signature, proof)};
-    if (order.fingerprint == fingerprint) items[i] = {{commitment}, proof, order.signer, signature};
+                                               crypto::compute_witness_digest(commitment, signature, {&proof, 1})};
+    if (order.fingerprint == fingerprint) items[i] = {{commitment}, proof, {{order.signer, signature}}};
   }
 }
 
 }  // namespace
+
+std::vector<crypto::OrderFingerprint> DecryptedBatch::list_fingerprints() const {
+  std::vector<crypto::OrderFingerprint> fingerprints;
+  fingerprints.reserve(bundles.size() + single_orders.size());
+  for (const crypto::OpenedBundle& bundle : bundles) fingerprints.push_back(get_fingerprint(bundle));
+  for (const std::optional<DecryptedOrder>& order : single_orders) {
+    if (order) fingerprints.push_back(order->fingerprint);
+  }
+  return fingerprints;
+}
 
 bool uses_key(const Batch& batch, Epoch key_epoch) {
   const auto is_under_key = [&](const crypto::MaskedEnvelope& envelope) {
@@ -60,35 +90,43 @@ crypto::EnvelopeOpener EpochKey::create_opener() const {
   return {chain_id_, epoch_.value, secret_, std::move(sessions)};
 }
 
-BatchBody EpochKey::seal_batch(std::span<const crypto::PlainOrder> orders) const {
-  return {crypto::seal_orders(secret_, epoch_.value, orders)};
+BatchBody EpochKey::seal_batch(std::span<const crypto::PlainBundlePtr> bundles) const {
+  return {crypto::seal_bundles(secret_, epoch_.value, bundles)};
 }
 
-DecryptedOrders EpochKey::decrypt_orders(const BatchBody& body) const {
-  DecryptedOrders orders(body.envelopes.size());
-  open_envelopes(*this, body, [&](size_t i, const crypto::SignedAction& action) {
-    orders[i] = {action.action, action.signer, {crypto::compute_commitment(chain_id_, action)}};
+DecryptedBatch EpochKey::decrypt_batch(const BatchBody& body) const {
+  DecryptedBatch decrypted{crypto::open_bundles(secret_, body.orders.entries)};
+  decrypted.commitments.reserve(decrypted.slots.size());
+  for (const crypto::OpenedBundle& bundle : decrypted.bundles) {
+    const Hash digest = crypto::compute_bundle_digest(chain_id_, decrypted.get_view(bundle));
+    for (size_t i = 0; i < bundle.entry.slot_count; ++i)
+      decrypted.commitments.push_back(crypto::compute_commitment(digest, i));
+  }
+  auto& orders = decrypted.single_orders;
+  orders.resize(body.envelopes.size());
+  open_envelopes(*this, body, [&](size_t i, const crypto::SignedAction& order) {
+    orders[i] = {
+        order.action, order.signer, {crypto::compute_commitment(chain_id_, order.salt, order.signer, order.action)}};
   });
-  orders.reserve(body.get_order_count());
-  for (const auto& [action, signer, salt, witness_digest] : crypto::open_entries(secret_, body.orders.entries)) {
+  for (const auto& [action, signer, salt, witness_digest] : crypto::open_single_orders(secret_, body.orders.entries)) {
     orders.emplace_back(
         DecryptedOrder{action, signer, {crypto::compute_commitment(chain_id_, salt, signer, action), witness_digest}});
   }
-  return orders;
+  return decrypted;
 }
 
-std::shared_ptr<const DecryptedOrders> EpochKey::open_batch(const Batch& batch) const {
+DecryptedBatchPtr EpochKey::open_batch(const Batch& batch) const {
   if (!uses_key(batch, epoch_)) return nullptr;
   if (const std::lock_guard lock(mutex_); opened_batches_.contains(batch.header.hash)) {
     return opened_batches_.at(batch.header.hash);
   }
-  auto opened = std::make_shared<const DecryptedOrders>(decrypt_orders(batch.body));
+  auto opened = std::make_shared<const DecryptedBatch>(decrypt_batch(batch.body));
+  const size_t order_count = batch.body.get_order_count();
 
   const std::lock_guard lock(mutex_);
   opened_batches_.emplace(batch.header.hash, opened);
-  opening_order_.emplace_back(batch.header.hash, opened->size());
-  for (opened_order_count_ += opened->size(); opened_order_count_ > max_opened_order_count;
-       opening_order_.pop_front()) {
+  opening_order_.emplace_back(batch.header.hash, order_count);
+  for (opened_order_count_ += order_count; opened_order_count_ > max_opened_order_count; opening_order_.pop_front()) {
     opened_batches_.erase(opening_order_.front().first);
     opened_order_count_ -= opening_order_.front().second;
   }
@@ -142,9 +180,9 @@ Result<WitnessesPtr, MissingKey> match_witnesses(const Batch& batch, const Witne
   std::vector<crypto::SealedWitness> sealed = witnesses.items;
   if (const Epoch epoch(batch.body.orders.entries.key_epoch); uses_key(batch, epoch)) {
     if (!keys.has_key(epoch)) return tl::unexpected(MissingKey{epoch});
-    const auto orders = keys.find_key(epoch)->open_batch(batch);
-    for (size_t i = 0; i < sealed.size(); ++i)
-      std::ranges::copy((*orders)[i]->fingerprint.commitment, sealed[i].begin());
+    const DecryptedBatchPtr decrypted = keys.find_key(epoch)->open_batch(batch);
+    for (size_t i = 0; i < decrypted->commitments.size(); ++i)
+      std::ranges::copy(decrypted->commitments[i], sealed[i].begin());
     const VerificationItems items = TUVALO_TRY(make_verification_items(batch, sealed, keys));
     if (std::ranges::any_of(items, std::logical_not())) return nullptr;
   }

@@ -10,14 +10,25 @@
 
 namespace tuvalo::execution {
 
-// What execution needs of an order.
+// What execution needs of an order of protocol versions 1 to 3.
 struct DecryptedOrder {
   crypto::ActionBytes action{};
   protocol::PublicKey signer{};
   crypto::OrderFingerprint fingerprint;
 };
-// One element per order of a batch. It is empty for an envelope of protocol version 1 that does not decrypt.
-using DecryptedOrders = std::vector<std::optional<DecryptedOrder>>;
+
+struct DecryptedBatch : crypto::OpenedBundles {
+  std::vector<protocol::OrderId> commitments;  // one for each slot that `bundles` cover
+  // In place of bundles: one element per order. It is empty for an envelope of version 1 that does not decrypt.
+  std::vector<std::optional<DecryptedOrder>> single_orders;
+
+  crypto::OrderFingerprint get_fingerprint(const crypto::OpenedBundle& bundle) const {
+    return {commitments[bundle.first_index], bundle.entry.witness_digest};
+  }
+  // Of everything that a leader can have promised.
+  std::vector<crypto::OrderFingerprint> list_fingerprints() const;
+};
+using DecryptedBatchPtr = std::shared_ptr<const DecryptedBatch>;
 
 // Whether an order of the batch is under the key of `key_epoch`, and may be.
 bool uses_key(const protocol::Batch& batch, protocol::Epoch key_epoch);
@@ -32,24 +43,23 @@ class EpochKey {
   const crypto::EpochSecret& get_secret() const { return secret_; }
   // All openers of this key share one cache of session keys.
   crypto::EnvelopeOpener create_opener() const;
-  protocol::BatchBody seal_batch(std::span<const crypto::PlainOrder> orders) const;
-  // Decrypts the orders that are under this key, and leaves the other elements empty. Null if there is none, or if the
-  // batch may not use this key. Several stages need the result, so it is kept until forget_batch().
-  std::shared_ptr<const DecryptedOrders> open_batch(const protocol::Batch& batch) const;
+  protocol::BatchBody seal_batch(std::span<const crypto::PlainBundlePtr> bundles) const;
+  // Decrypts the orders that are under this key, and leaves the other elements empty.
+  DecryptedBatch decrypt_batch(const protocol::BatchBody& body) const;
+  // The same, or null if the batch does not or may not use this key. Several stages need the result, so it is kept
+  // until forget_batch().
+  DecryptedBatchPtr open_batch(const protocol::Batch& batch) const;
   void forget_batch(const protocol::Hash& digest) const;
   // Frees the cached session keys and batches. They are derived again on demand.
   void clear_cache() const;
 
  private:
-  DecryptedOrders decrypt_orders(const protocol::BatchBody& body) const;
-
   protocol::ChainId chain_id_;
   protocol::Epoch epoch_;
   crypto::EpochSecret secret_;
   mutable std::mutex mutex_;
   mutable std::shared_ptr<crypto::SessionCache> sessions_;  // Null until an opener needs it.
-  mutable boost::unordered_flat_map<protocol::Hash, std::shared_ptr<const DecryptedOrders>, FixedBytesHash>
-      opened_batches_;
+  mutable boost::unordered_flat_map<protocol::Hash, DecryptedBatchPtr, FixedBytesHash> opened_batches_;
   // The digests and order counts of the newest batches opened, which bound those that are never forgotten.
   mutable std::deque<std::pair<protocol::Hash, size_t>> opening_order_;
   mutable size_t opened_order_count_ = 0;
@@ -79,7 +89,7 @@ struct MissingKey {
 };
 
 // One element per order, empty if the order is invalid whatever its signature and proof: it is under a key of neither
-// the batch's epoch nor the one before, or its entry does not match its witness.
+// the batch's epoch nor the one before, or its bundle's entries do not match its witnesses.
 using VerificationItems = std::vector<std::optional<crypto::VerificationItem>>;
 
 // `witnesses` match the batch's header. Pure and thread-safe. Fails if the batch uses an allowed key that `keys` lacks:

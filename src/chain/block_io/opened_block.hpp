@@ -26,7 +26,8 @@ struct EpochCursor {
 };
 
 struct OpenedOrder {
-  bool is_valid = false;  // false if the verdict rejects the envelope or its key is out of use
+  // False if the verdict rejects a slot of its bundle, if its key is out of use, or if no action starts in this slot.
+  bool is_valid = false;
   bool is_well_formed = false;
   bool has_valid_possession_proof = false;  // for a Register
   protocol::Action action;                  // only the expiry is set unless `is_well_formed`
@@ -46,12 +47,6 @@ struct OpenedRecord {
   uint64_t sequence = 0;                    // of a DepositAttestation
 };
 
-// A batch's entries under a key that is in use, whether or not they are valid.
-struct CarriedEntries {
-  std::shared_ptr<const DecryptedOrders> orders;  // may be null
-  size_t first_index = 0;                         // the orders before it are envelopes of protocol version 1
-};
-
 struct OpenedBlock {
   protocol::BlockPtr block;
   protocol::Hash verdict_hash{};
@@ -60,7 +55,8 @@ struct OpenedBlock {
   std::vector<std::vector<OpenedOrder>> orders;
   size_t order_count = 0;
   std::vector<OpenedRecord> records;
-  std::vector<CarriedEntries> carried_entries;  // by batch
+  // By batch: its entries, valid or not, or null unless they are under a key that is in use.
+  std::vector<DecryptedBatchPtr> carried_entries;
 };
 using OpenedBlockPtr = std::shared_ptr<const OpenedBlock>;
 

@@ -3,6 +3,7 @@
 #include "block_io/deposit_seal.hpp"
 #include "crypto/possession.hpp"
 #include "frozen/execution/open_block.hpp"
+#include "protocol/bundle.hpp"
 #include "util/assert.hpp"
 
 namespace tuvalo::execution {
@@ -43,21 +44,23 @@ class BlockOpener {
   BlockOpener(KeyRing keys, std::vector<Epoch> key_epochs)
       : keys_(std::move(keys)), key_epochs_(std::move(key_epochs)) {}
 
-  std::vector<OpenedOrder> open_orders(const VerifiedBatch& entry, CarriedEntries& carried) const {
+  std::vector<OpenedOrder> open_orders(const VerifiedBatch& entry, DecryptedBatchPtr& carried) const {
     std::vector<OpenedOrder> orders(entry.batch->body.get_order_count());
     std::vector<bool> is_rejected(orders.size());
     for (const uint16_t index : entry.verdict.invalid_indexes) {
       if (index < orders.size()) is_rejected[index] = true;
     }
-    for (const Epoch epoch : key_epochs_) {
-      const EpochKeyPtr key = keys_.find_key(epoch);
-      const auto decrypted = key->open_batch(*entry.batch);
-      if (!decrypted) continue;
-      key->forget_batch(entry.batch->header.hash);
-      if (entry.batch->body.orders.entries.key_epoch == epoch.value) carried = {decrypted};
-      for (size_t i = 0; i < orders.size(); ++i) {
-        if ((*decrypted)[i] && !is_rejected[i]) open_order(*(*decrypted)[i], orders[i]);
-      }
+    const Epoch key_epoch(entry.batch->body.orders.entries.key_epoch);
+    if (!is_in_use(key_epoch)) return orders;
+    const EpochKeyPtr key = keys_.find_key(key_epoch);
+    carried = key->open_batch(*entry.batch);
+    if (!carried) return orders;
+    key->forget_batch(entry.batch->header.hash);
+    std::vector<BundledAction> actions;
+    for (const crypto::OpenedBundle& bundle : carried->bundles) {
+      const auto first_flag = is_rejected.begin() + bundle.first_index;
+      if (std::none_of(first_flag, first_flag + bundle.entry.slot_count, std::identity()))
+        open_bundle(*carried, bundle, actions, orders);
     }
     return orders;
   }
@@ -93,13 +96,19 @@ class BlockOpener {
  private:
   bool is_in_use(Epoch epoch) const { return std::ranges::find(key_epochs_, epoch) != key_epochs_.end(); }
 
-  static void open_order(const DecryptedOrder& decrypted, OpenedOrder& order) {
-    const std::optional<Action> action = decode_action(decrypted.action);
-    order.is_valid = true;
-    order.is_well_formed = action.has_value();
-    order.action = action ? *action : Action{decode_expiry(decrypted.action)};
-    order.signer = decrypted.signer;
-    order.id = decrypted.fingerprint.commitment;
+  // A malformed bundle gets one outcome, under its first id.
+  static void open_bundle(const DecryptedBatch& batch, const crypto::OpenedBundle& bundle,
+                          std::vector<BundledAction>& actions, std::span<OpenedOrder> orders) {
+    const bool is_well_formed = decode_bundle(batch.get_view(bundle), actions);
+    if (!is_well_formed) actions.push_back({{decode_bundle_header(bundle.entry.header).expiry}});
+    for (const auto& [action, slot_index] : actions) {
+      const size_t index = bundle.first_index + slot_index;
+      orders[index] = {.is_valid = true,
+                       .is_well_formed = is_well_formed,
+                       .action = action,
+                       .signer = bundle.entry.signer,
+                       .id = batch.commitments[index]};
+    }
   }
 
   KeyRing keys_;

@@ -1,7 +1,7 @@
-// The plaintext of an envelope. Every action is zero-padded to one size and has exactly one encoding.
+// What a trader can ask of the chain. protocol/bundle.hpp encodes it.
 #pragma once
 
-#include "crypto/envelope.hpp"
+#include "crypto/order.hpp"
 #include "crypto/stealth.hpp"
 #include "protocol/trading.hpp"
 #include "protocol/types.hpp"
@@ -95,11 +95,5 @@ struct Action {
   TUVALO_FIELDS(expiry, body)
   bool operator==(const Action&) const = default;
 };
-
-crypto::ActionBytes encode_action(const Action& action);
-// Returns nothing unless `bytes` is the canonical encoding of an action. Does not allocate.
-[[nodiscard]] std::optional<Action> decode_action(const crypto::ActionBytes& bytes);
-// Any bytes have an expiry, so even a malformed action is refused only once.
-Expiry decode_expiry(const crypto::ActionBytes& bytes);
 
 }  // namespace tuvalo::protocol

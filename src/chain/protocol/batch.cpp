@@ -11,15 +11,8 @@ static_assert(max_batch_order_count <= UINT16_MAX);
 static_assert(max_batch_order_count * sizeof(crypto::MaskedEnvelope) + max_batch_record_bytes <
               max_peer_frame_bytes / 2);
 
-constexpr uint32_t entries_marker = UINT32_MAX;
-
-static_assert(offsetof(crypto::Witness, commitment) == 0);
-using StrippedWitness = FixedBytes<sizeof(crypto::SealedWitness) - sizeof(Hash)>;
-
-template <size_t Size>
-ByteView view_as_bytes(const std::vector<FixedBytes<Size>>& items) {
-  return {reinterpret_cast<const uint8_t*>(items.data()), items.size() * Size};
-}
+constexpr uint32_t single_orders_marker = UINT32_MAX;
+constexpr uint32_t bundles_marker = UINT32_MAX - 1;
 
 size_t count_record_bytes(const std::vector<Bytes>& records) {
   size_t byte_count = 0;
@@ -28,18 +21,40 @@ size_t count_record_bytes(const std::vector<Bytes>& records) {
 }
 
 Hash compute_witness_hash(const std::vector<crypto::SealedWitness>& witnesses) {
-  return crypto::compute_tagged_hash("tuvalo/batch-witnesses", view_as_bytes(witnesses));
+  return crypto::compute_tagged_hash("tuvalo/batch-witnesses", view_bytes(witnesses));
 }
 
 Hash compute_entry_hash(const BatchBody& body) {
   const crypto::SealedEntries& sealed = body.orders.entries;
-  return crypto::hash_encoded("tuvalo/batch-entries", sealed.key_epoch, sealed.nonce,
-                              crypto::compute_sha256(view_as_bytes(sealed.entries)), body.records);
+  return crypto::hash_encoded(sealed.has_bundles ? "tuvalo/batch-bundles" : "tuvalo/batch-entries", sealed.key_epoch,
+                              sealed.nonce, crypto::compute_sha256(view_bytes(sealed.entries)), body.records);
 }
 
 bool matches_digest(const BatchBody& body, const BodyDigest& digest) {
   if (!body.has_entries()) return body.compute_digest() == digest;
   return body.get_order_count() == digest.order_count && compute_entry_hash(body) == digest.content_hash;
+}
+
+void check_batch(const Batch& batch, Decoder& decoder) {
+  const auto& [header, signature, body] = batch;
+  if (body.get_order_count() > max_batch_order_count || body.records.size() > max_batch_record_count ||
+      count_record_bytes(body.records) > max_batch_record_bytes) {
+    decoder.fail("a batch exceeds the size limits");
+  } else if (header.sequence == 0 || !matches_digest(body, header.body)) {
+    decoder.fail("a batch does not match its header");
+  }
+}
+
+// Reads a layout and the bytes that `pad_items` expands with it.
+template <class Item>
+std::vector<Item> read_unpadded(Decoder& decoder, crypto::PaddingLayoutPtr& layout,
+                                std::optional<std::vector<Item>> (*pad_items)(const crypto::PaddingLayout&, ByteView)) {
+  layout = std::make_shared<const crypto::PaddingLayout>(decoder.read<crypto::PaddingLayout>());
+  const auto stripped = decoder.read<Bytes>();
+  const bool is_within_limits = !layout->slot_counts.empty() && layout->count_slots() <= max_batch_order_count;
+  auto items = is_within_limits ? pad_items(*layout, stripped) : std::nullopt;
+  if (!items) decoder.fail("a batch's bytes do not match the slot counts of its bundles");
+  return std::move(items).value_or(std::vector<Item>());
 }
 
 }  // namespace
@@ -59,7 +74,12 @@ void set_lane_tip(LaneTips& tips, const LaneTip& tip) {
 }
 
 size_t BatchBody::get_byte_count() const {
-  return view_as_bytes(orders.entries.entries).size() + view_as_bytes(envelopes).size() + count_record_bytes(records);
+  return view_bytes(orders.entries.entries).size() + view_bytes(envelopes).size() + count_record_bytes(records);
+}
+
+size_t BatchBody::get_unpadded_byte_count() const {
+  const crypto::PaddingLayoutPtr& layout = orders.entries.layout;
+  return layout ? crypto::count_stripped_entry_bytes(*layout) + count_record_bytes(records) : get_byte_count();
 }
 
 std::pair<crypto::ProofStatement, crypto::Proof> BatchBody::get_public_proof(size_t index) const {
@@ -71,19 +91,17 @@ std::pair<crypto::ProofStatement, crypto::Proof> BatchBody::get_public_proof(siz
 Witnesses::Witnesses(std::vector<crypto::SealedWitness> sealed)
     : items(std::move(sealed)), hash(compute_witness_hash(items)) {}
 
-Witnesses Witnesses::strip_commitments() const {
+Witnesses Witnesses::strip_commitments(crypto::PaddingLayoutPtr batch_layout) const {
   Witnesses stripped = *this;
   stripped.hash.reset();
+  stripped.layout = std::move(batch_layout);
   return stripped;
 }
 
 void Witnesses::encode_to(Encoder& encoder) const {
   encoder.write(hash.has_value());
   if (hash) return encoder.write(items);
-  std::vector<StrippedWitness> stripped(items.size());
-  for (size_t i = 0; i < items.size(); ++i)
-    std::ranges::copy(std::span(items[i]).subspan(sizeof(Hash)), stripped[i].begin());
-  encoder.write(stripped);
+  encoder.write(layout, crypto::strip_padding(*layout, items));
 }
 
 void Witnesses::decode_from(Decoder& decoder) {
@@ -91,10 +109,8 @@ void Witnesses::decode_from(Decoder& decoder) {
     *this = Witnesses(decoder.read<std::vector<crypto::SealedWitness>>());
     return;
   }
-  const auto stripped = decoder.read<std::vector<StrippedWitness>>();
   hash.reset();
-  items.assign(stripped.size(), {});
-  for (size_t i = 0; i < items.size(); ++i) std::ranges::copy(stripped[i], items[i].begin() + sizeof(Hash));
+  items = read_unpadded(decoder, layout, crypto::pad_witnesses);
 }
 
 BodyDigest BatchBody::compute_digest() const {
@@ -103,18 +119,19 @@ BodyDigest BatchBody::compute_digest() const {
   std::vector<OrderId> order_ids(order_count);
   for (size_t i = 0; i < order_count; ++i) order_ids[i] = crypto::make_proof_statement(envelopes[i]).commitment;
   return {order_count, crypto::compute_merkle_root(order_ids),
-          crypto::hash_encoded("tuvalo/batch-body", crypto::compute_sha256(view_as_bytes(envelopes)), records)};
+          crypto::hash_encoded("tuvalo/batch-body", crypto::compute_sha256(view_bytes(envelopes)), records)};
 }
 
 void BatchBody::encode_to(Encoder& encoder) const {
   if (!has_entries()) return encoder.write(envelopes, records);
-  encoder.write(entries_marker, orders.entries, records);
+  encoder.write(orders.entries.has_bundles ? bundles_marker : single_orders_marker, orders.entries, records);
 }
 
 void BatchBody::decode_from(Decoder& decoder) {
   *this = {};
-  if (Decoder(decoder.get_remaining()).read<uint32_t>() != entries_marker) return decoder.read(envelopes, records);
-  decoder.read<uint32_t>();
+  const auto marker = Decoder(decoder.get_remaining()).read<uint32_t>();
+  if (marker != single_orders_marker && marker != bundles_marker) return decoder.read(envelopes, records);
+  orders.entries.has_bundles = decoder.read<uint32_t>() == bundles_marker;
   decoder.read(orders.entries, records);
   if (!has_entries()) decoder.fail("a batch announces entries and has none");
 }
@@ -133,12 +150,28 @@ bool Batch::has_valid_signature(const Committee& committee) const {
 
 void Batch::decode_from(Decoder& decoder) {
   decoder.read(header, signature, body);
-  if (body.get_order_count() > max_batch_order_count || body.records.size() > max_batch_record_count ||
-      count_record_bytes(body.records) > max_batch_record_bytes) {
-    decoder.fail("a batch exceeds the size limits");
-  } else if (header.sequence == 0 || !matches_digest(body, header.body)) {
-    decoder.fail("a batch does not match its header");
-  }
+  check_batch(*this, decoder);
+}
+
+void UnpaddedBatch::encode_to(Encoder& encoder) const {
+  const auto& [header, signature, body] = **this;
+  const crypto::SealedEntries& sealed = body.orders.entries;
+  encoder.write(sealed.layout != nullptr);
+  if (!sealed.layout) return encoder.write(**this);
+  encoder.write(header, signature, sealed.key_epoch, sealed.nonce, sealed.layout,
+                crypto::strip_padding(*sealed.layout, sealed.entries), body.records);
+}
+
+void UnpaddedBatch::decode_from(Decoder& decoder) {
+  const auto batch = std::make_shared<Batch>();
+  *this = BatchPtr(batch);
+  if (!decoder.read<bool>()) return decoder.read(*batch);
+  crypto::SealedEntries& sealed = batch->body.orders.entries;
+  decoder.read(batch->header, batch->signature, sealed.key_epoch, sealed.nonce);
+  sealed.entries = read_unpadded(decoder, sealed.layout, crypto::pad_entries);
+  sealed.has_bundles = true;
+  decoder.read(batch->body.records);
+  check_batch(*batch, decoder);
 }
 
 }  // namespace tuvalo::protocol

@@ -42,14 +42,16 @@ struct Witnesses {
     return hash == digest.witness_hash && items.size() == digest.order_count;
   }
   size_t get_byte_count() const { return items.size() * sizeof(crypto::SealedWitness); }
-  // A copy that is encoded without the commitments, which a validator can compute from the entries.
-  Witnesses strip_commitments() const;
+  // A copy that is encoded without the padding of `batch_layout`, and without the commitments, which a validator can
+  // compute from the entries.
+  Witnesses strip_commitments(crypto::PaddingLayoutPtr batch_layout) const;
 
   void encode_to(Encoder& encoder) const;
   void decode_from(Decoder& decoder);
 
   std::vector<crypto::SealedWitness> items;
-  std::optional<Hash> hash;  // absent without the commitments
+  std::optional<Hash> hash;         // absent without the commitments
+  crypto::PaddingLayoutPtr layout;  // set if `hash` is absent
 };
 using WitnessesPtr = std::shared_ptr<const Witnesses>;
 
@@ -65,11 +67,14 @@ struct BatchBody {
   bool has_entries() const { return !orders.entries.entries.empty(); }
   // Without the witnesses.
   size_t get_byte_count() const;
+  // The same in an UnpaddedBatch.
+  size_t get_unpadded_byte_count() const;
   // These two need the witnesses. The first returns what anyone can check of the order at `index`.
   std::pair<crypto::ProofStatement, crypto::Proof> get_public_proof(size_t index) const;
   BodyDigest compute_digest() const;
 
-  // The envelope count UINT32_MAX announces `orders`. A body without orders is thus the same in every version.
+  // Two impossible envelope counts announce `orders`, with and without bundles. A body without orders is thus the same
+  // in every version.
   void encode_to(Encoder& encoder) const;
   void decode_from(Decoder& decoder);
 };
@@ -102,7 +107,18 @@ struct Batch {
 };
 using BatchPtr = std::shared_ptr<const Batch>;
 
-// For each order of a batch: whether its entry matches its witness, and that holds a valid proof and signature.
+// Encodes a batch without the padding of its entries, if its layout is known. That shows the sizes of its bundles, so
+// it is only for other validators. It decodes to the same batch.
+struct UnpaddedBatch : BatchPtr {
+  UnpaddedBatch() = default;
+  UnpaddedBatch(BatchPtr batch) : BatchPtr(std::move(batch)) {}  // NOLINT(google-explicit-constructor)
+
+  void encode_to(Encoder& encoder) const;
+  void decode_from(Decoder& decoder);
+};
+
+// For each order of a batch: whether its entry matches its witness, and that holds a valid proof and, in a bundle's
+// first slot, a valid signature. One invalid slot keeps its whole bundle from executing.
 struct Verdict {
   std::vector<uint16_t> invalid_indexes;  // ascending
   TUVALO_FIELDS(invalid_indexes)

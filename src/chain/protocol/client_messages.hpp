@@ -3,6 +3,7 @@
 
 #include "protocol/account_update.hpp"
 #include "protocol/batch.hpp"
+#include "protocol/bundle.hpp"
 #include "protocol/genesis.hpp"
 #include "protocol/promise.hpp"
 #include "protocol/result.hpp"
@@ -12,7 +13,8 @@ namespace tuvalo::protocol {
 
 inline constexpr size_t max_client_frame_bytes = 256 << 10;
 inline constexpr size_t max_validator_frame_bytes = 64 << 20;
-inline constexpr size_t max_submit_envelope_count = 512;
+// The slots of all bundles in one Submit or PromiseRequest.
+inline constexpr size_t max_message_slot_count = 512;
 // For one LoginRequest or DropRequest.
 inline constexpr size_t max_request_account_count = 256;
 inline constexpr size_t max_message_certificate_count = 16;
@@ -60,7 +62,7 @@ struct LoginRequest {
   TUVALO_FIELDS(logins, connection_key, connection_signature)
 };
 
-// To the client's ingress, which puts the orders in its lane.
+// To the client's ingress, which puts the bundles in its lane.
 struct Submit {
   std::vector<crypto::Envelope> envelopes;
   bool needs_promises = true;  // False if the client asks the leaders itself.
@@ -68,10 +70,10 @@ struct Submit {
 };
 
 // To an upcoming leader, from a client or from an ingress that has logged in with its consensus key. TLS alone protects
-// the orders, because the leader could open their envelopes anyway.
+// the bundles, because the leader could open their envelopes anyway.
 struct PromiseRequest {
-  std::vector<std::pair<crypto::SignedAction, crypto::Proof>> orders;
-  TUVALO_FIELDS(orders)
+  std::vector<crypto::ProvenBundle> bundles;
+  TUVALO_FIELDS(bundles)
 };
 
 // Replaces what the validator pushes to this connection.
@@ -225,7 +227,7 @@ TUVALO_NAMED_ENUM(AdmissionRefusal, overloaded, stalled, connection_quota, accou
                   malformed_action, expired, expiry_too_far)
 
 struct RefusedOrder {
-  OrderId order_id{};
+  OrderId order_id{};  // The first of a bundle, which is refused whole.
   AdmissionRefusal reason = AdmissionRefusal::overloaded;
   TUVALO_FIELDS(order_id, reason)
 };

@@ -17,7 +17,7 @@ struct Promise {
   Epoch epoch;
   Round round;
   uint32_t number = 0;  // counts the round's promises, so a leader that ranks against its own order of arrival shows
-  Hash root{};          // Merkle root over groups, each the Merkle root over the leaves of one request's orders
+  Hash root{};          // Merkle root over groups, each the Merkle root over the leaves of one request's bundles
   TUVALO_FIELDS(epoch, round, number, root)
 };
 
@@ -53,9 +53,9 @@ struct PromisedLeaves {
 struct Preconfirmation {
   SignedPromise promise;
   crypto::MerklePath group_path;
-  std::vector<uint32_t> indexes;  // ascending
-  std::vector<crypto::OrderFingerprint> orders;
-  crypto::MerkleMultiProof proof;  // to the group's root
+  std::vector<uint32_t> indexes;                 // ascending
+  std::vector<crypto::OrderFingerprint> orders;  // one for each bundle
+  crypto::MerkleMultiProof proof;                // to the group's root
   TUVALO_FIELDS(promise, group_path, indexes, orders, proof)
 
   PromisedLeaves compute_leaves() const {

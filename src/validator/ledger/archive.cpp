@@ -37,10 +37,10 @@ void Archive::store_block(const ExecutedBlockPtr& block, const ResultCertificate
 StorageResult<> Archive::store_leaves(const ExecutedBlock& block) {
   std::vector<LeafPrefix> leaves;
   leaves.reserve(block.opened->order_count);
-  for (const auto& [orders, first_index] : block.opened->carried_entries) {
-    if (!orders) continue;
-    for (const auto& order : std::span(*orders).subspan(first_index))
-      leaves.push_back(get_leaf_prefix(compute_promise_leaf(order->fingerprint)));
+  for (const execution::DecryptedBatchPtr& batch : block.opened->carried_entries) {
+    if (!batch) continue;
+    for (const crypto::OrderFingerprint& fingerprint : batch->list_fingerprints())
+      leaves.push_back(get_leaf_prefix(compute_promise_leaf(fingerprint)));
   }
   const Height height = block.opened->block->height;
   first_leaf_height_ = height - std::min(height.value, block.evidence_window_blocks + max_promise_ancestor_count);

@@ -9,7 +9,7 @@ namespace tuvalo::frozen {
 using execution::AccountActivity;
 using execution::AccountUpdates;
 using execution::BlockResult;
-using execution::CarriedEntries;
+using execution::DecryptedBatchPtr;
 using execution::DecryptedOrder;
 using execution::Effects;
 using execution::EpochCursor;

@@ -3,6 +3,7 @@
 #include "block_io/deposit_seal.hpp"
 #include "crypto/possession.hpp"
 #include "frozen/execution/input_filter.hpp"
+#include "protocol/single_action.hpp"
 
 namespace tuvalo::frozen {
 
@@ -42,7 +43,7 @@ class BlockOpener {
   BlockOpener(KeyRing keys, std::vector<Epoch> key_epochs)
       : keys_(std::move(keys)), key_epochs_(std::move(key_epochs)) {}
 
-  std::vector<OpenedOrder> open_orders(const VerifiedBatch& entry, CarriedEntries& carried) const {
+  std::vector<OpenedOrder> open_orders(const VerifiedBatch& entry, DecryptedBatchPtr& carried) const {
     std::vector<OpenedOrder> orders(entry.batch->body.get_order_count());
     std::vector<bool> is_rejected(orders.size());
     for (const uint16_t index : entry.verdict.invalid_indexes) {
@@ -53,10 +54,9 @@ class BlockOpener {
       const auto decrypted = key->open_batch(*entry.batch);
       if (!decrypted) continue;
       key->forget_batch(entry.batch->header.hash);
-      if (entry.batch->body.orders.entries.key_epoch == epoch.value)
-        carried = {decrypted, entry.batch->body.envelopes.size()};
-      for (size_t i = 0; i < orders.size(); ++i) {
-        if ((*decrypted)[i] && !is_rejected[i]) open_order(*(*decrypted)[i], orders[i]);
+      if (entry.batch->body.orders.entries.key_epoch == epoch.value) carried = decrypted;
+      for (size_t i = 0; i < decrypted->single_orders.size(); ++i) {
+        if (decrypted->single_orders[i] && !is_rejected[i]) open_order(*decrypted->single_orders[i], orders[i]);
       }
     }
     return orders;

@@ -1,17 +1,6 @@
-#include "protocol/action.hpp"
-
-#include "util/assert.hpp"
+#include "protocol/single_action.hpp"
 
 namespace tuvalo::protocol {
-
-crypto::ActionBytes encode_action(const Action& action) {
-  crypto::hash_detail::ScratchBuffer scratch;
-  Encoder(scratch.bytes).write(action);
-  crypto::ActionBytes padded{};
-  TUVALO_ASSERT(scratch.bytes.size() <= padded.size());
-  std::ranges::copy(scratch.bytes, padded.begin());
-  return padded;
-}
 
 // Flattening turns the decoder's copies into loads of fixed size.
 [[gnu::flatten]] std::optional<Action> decode_action(const crypto::ActionBytes& bytes) {
