@@ -25,6 +25,8 @@ constexpr Quota floor_quota{.per_second = 2, .burst = 20};
 // For the whole committee. Verifying a burst of 2,000 delayed one result by 60 ms on a small cluster.
 constexpr Quota shared_quota{.per_second = 500, .burst = 600};
 constexpr int64_t registration_burst = 2'400;
+// One bundle takes no more of it, so that its debt leaves the registrations' part.
+constexpr int64_t max_shared_token_count = shared_quota.burst / 2;
 
 // The fair shares add up to this part of what the chain has recently done.
 constexpr double fair_ratio = 0.75;
@@ -52,8 +54,6 @@ double convert_to_usd(protocol::Money amount) {
   return static_cast<double>(amount.value) / protocol::micro_usd_per_usd;
 }
 
-}  // namespace
-
 ActionKind classify_action(const protocol::Action& action, const protocol::PublicKey& signer) {
   const auto* account_action = std::get_if<protocol::AccountAction>(&action.body);
   if (account_action == nullptr) return ActionKind::registration;
@@ -66,6 +66,16 @@ ActionKind classify_action(const protocol::Action& action, const protocol::Publi
       [](const protocol::CancelOrder&) { return true; }, [](const protocol::CancelAll&) { return true; },
       [](const protocol::SetDeadManSwitch&) { return true; }, [](const auto&) { return false; }};
   return trading != nullptr && std::visit(lowers_risk, *trading) ? ActionKind::cancel : ActionKind::order;
+}
+
+}  // namespace
+
+ActionKind classify_bundle(std::span<const protocol::BundledAction> actions, const protocol::PublicKey& signer) {
+  if (actions.size() == 1) return classify_action(actions.front().action, signer);
+  const auto is_order = [&](const auto& bundled) {
+    return classify_action(bundled.action, signer) == ActionKind::order;
+  };
+  return std::ranges::any_of(actions, is_order) ? ActionKind::order : ActionKind::cancel;
 }
 
 void CreditLedger::Account::decay(Instant now) {
@@ -170,15 +180,18 @@ void CreditLedger::charge_block(Instant now, protocol::Height height,
   }
 }
 
-bool CreditLedger::has_shared_allowance(Instant now, ActionKind kind) const {
+bool CreditLedger::has_shared_allowance(Instant now, ActionKind kind, int64_t order_count) const {
+  if (kind != ActionKind::registration && order_count > 1 &&
+      order_count * static_cast<int64_t>(grant_.lane_count) > max_shared_token_count)
+    return false;
   const int64_t burst = kind == ActionKind::registration ? registration_burst : shared_quota.burst;
   return !shared_allowance_.is_empty({shared_quota.per_second, burst}, now);
 }
 
 // Each validator spends only its own part, because an order with a bad signature appears in no result.
-void CreditLedger::take_shared_allowance(Instant now, const Account& account) {
+void CreditLedger::take_shared_allowance(Instant now, const Account& account, int64_t order_count) {
   const auto token_count = static_cast<int64_t>(account.work_per_action * static_cast<double>(grant_.lane_count));
-  shared_allowance_.take(shared_quota, now, std::min(token_count, shared_quota.burst / 2));
+  shared_allowance_.take(shared_quota, now, std::min(token_count * order_count, max_shared_token_count));
 }
 
 bool CreditLedger::has_lane_credit(ActionKind kind, bool is_fair) const {
@@ -234,24 +247,25 @@ double CreditLedger::compute_share_ratio(Instant now, const Account& account, Ac
 }
 
 // A stolen key can use up every other limit of its account, so revocations have one of their own.
-bool CreditLedger::admit_revocation(Instant now, const AccountId& id) {
+bool CreditLedger::admit_revocation(Instant now, const AccountId& id, int64_t order_count) {
   if (!is_funded(id) || !has_lane_credit(ActionKind::cancel, true)) return false;
   TokenBucket& revocations = edit_account(now, id).revocations;
   if (revocations.is_empty(floor_quota, now)) return false;
   revocations.take(floor_quota, now);
-  ++admitted_count_;
+  admitted_count_ += order_count;
   return true;
 }
 
-std::optional<Denial> CreditLedger::admit_action(Instant now, const AccountId& id, ActionKind kind, bool is_direct) {
+std::optional<Denial> CreditLedger::admit_action(Instant now, const AccountId& id, ActionKind kind, bool is_direct,
+                                                 int64_t order_count) {
   if (kind == ActionKind::revocation) {
-    if (admit_revocation(now, id)) return std::nullopt;
+    if (admit_revocation(now, id, order_count)) return std::nullopt;
     kind = ActionKind::cancel;
   }
   Account account = load_account(now, id);
   const bool is_past_quota = !account.is_within_quota(kind);
   const bool is_shared = is_past_quota && (!has_floor(id) || account.floor.is_empty(floor_quota, now));
-  if (is_shared && !has_shared_allowance(now, kind)) return Denial::quota;
+  if (is_shared && !has_shared_allowance(now, kind, order_count)) return Denial::quota;
   const bool is_paced = grant_.pace && !(is_direct && grant_.pace->is_new);
   const int64_t overdraft_count = is_paced ? admitted_count_ - grant_.pace->admission_limit : -1;
   if (overdraft_count >= 0 || !has_lane_credit(kind, false)) {
@@ -263,11 +277,11 @@ std::optional<Denial> CreditLedger::admit_action(Instant now, const AccountId& i
         static_cast<double>(overdraft_count) >= reserves * static_cast<double>(grant_.pace->reserve_count))
       return Denial::capacity;
   }
-  if (is_shared) take_shared_allowance(now, account);
-  if (is_past_quota && !is_shared) account.floor.take(floor_quota, now);
-  account.prepay(1, kind);
+  if (is_shared) take_shared_allowance(now, account, order_count);
+  if (is_past_quota && !is_shared) account.floor.take(floor_quota, now, order_count);
+  account.prepay(order_count, kind);
   store_account(id, account);
-  ++admitted_count_;
+  admitted_count_ += order_count;
   return std::nullopt;
 }
 
@@ -284,7 +298,8 @@ bool CreditLedger::can_hold_promise(const Account& account) const {
 }
 
 // The account is charged by its ingress, or when the order is carried or executed. Until then it counts as held.
-std::optional<Denial> CreditLedger::hold_promise(Instant now, const AccountId& id, ActionKind kind) {
+std::optional<Denial> CreditLedger::hold_promise(Instant now, const AccountId& id, ActionKind kind,
+                                                 int64_t order_count) {
   Account account = load_account(now, id);
   // Its ingress has another part of the shared allowance, and the block would wait for an order that it refused.
   if (!account.is_within_quota(kind)) return Denial::quota;
@@ -295,19 +310,19 @@ std::optional<Denial> CreditLedger::hold_promise(Instant now, const AccountId& i
       return Denial::capacity;
   }
   if (!can_hold_promise(account)) return Denial::capacity;
-  ++account.held_count;
+  account.held_count += order_count;
   store_account(id, account);
-  ++held_count_;
+  held_count_ += order_count;
   return std::nullopt;
 }
 
-std::optional<Denial> CreditLedger::hold_forwarded_promise(Instant now, const AccountId& id) {
+std::optional<Denial> CreditLedger::hold_forwarded_promise(Instant now, const AccountId& id, int64_t order_count) {
   Account& ingress = edit_account(now, id);
   ingress.collateral_usd = max_hold_collateral_usd;
   ingress.work_per_action = 0;  // The traders' accounts pay for the work.
   if (!can_hold_promise(ingress)) return Denial::capacity;
-  ++ingress.held_count;
-  ++held_count_;
+  ingress.held_count += order_count;
+  held_count_ += order_count;
   return std::nullopt;
 }
 

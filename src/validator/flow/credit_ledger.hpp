@@ -13,6 +13,7 @@
 #include "block_io/effects.hpp"
 #include "flow/grant.hpp"
 #include "flow/token_bucket.hpp"
+#include "protocol/bundle.hpp"
 
 namespace tuvalo::flow {
 
@@ -25,7 +26,9 @@ enum class ActionKind : uint8_t {
   registration,
   revocation,  // of a trade-only key, by the account key
 };
-ActionKind classify_action(const protocol::Action& action, const protocol::PublicKey& signer);
+// A bundle is a cancel only if each action is a cancel or a revocation, and a revocation only if that is its one
+// action.
+ActionKind classify_bundle(std::span<const protocol::BundledAction> actions, const protocol::PublicKey& signer);
 
 enum class Denial : uint8_t {
   quota,     // the account has used its quota, and the shared allowance is empty
@@ -41,9 +44,10 @@ class CreditLedger {
   void load_collateral(protocol::Height height, std::span<const execution::AccountActivity> funded_accounts);
   void charge_block(Instant now, protocol::Height height, std::span<const execution::AccountActivity> activities);
 
-  // Returns nothing, and charges the account and the lane, if the action may enter the lane.
+  // Returns nothing, and charges the account and the lane, if a bundle of `order_count` slots may enter the lane. It
+  // may if its first order could, and the others leave a debt, so a bundle is never too large for a funded account.
   [[nodiscard]] std::optional<Denial> admit_action(Instant now, const protocol::AccountId& id, ActionKind kind,
-                                                   bool is_direct = false);
+                                                   bool is_direct = false, int64_t order_count = 1);
   // Whether the account has ever had collateral.
   bool is_funded(const protocol::AccountId& id) const { return collateral_.contains(id); }
   // If not, leaders promise its orders only once an ingress has admitted them.
@@ -53,10 +57,12 @@ class CreditLedger {
   // Whether the account is above its fair share under pressure, so that it must pass admission before any leader.
   bool is_rationed(Instant now, const protocol::AccountId& id);
 
-  // Both return nothing if the order may be promised. It then holds one credit until release_promises().
-  [[nodiscard]] std::optional<Denial> hold_promise(Instant now, const protocol::AccountId& id, ActionKind kind);
-  // For an order that the ingress `id` has admitted.
-  [[nodiscard]] std::optional<Denial> hold_forwarded_promise(Instant now, const protocol::AccountId& id);
+  // Both return nothing if the bundle may be promised. Each slot then holds one credit until release_promises().
+  [[nodiscard]] std::optional<Denial> hold_promise(Instant now, const protocol::AccountId& id, ActionKind kind,
+                                                   int64_t order_count = 1);
+  // For a bundle that the ingress `id` has admitted.
+  [[nodiscard]] std::optional<Denial> hold_forwarded_promise(Instant now, const protocol::AccountId& id,
+                                                             int64_t order_count = 1);
   // The orders are in a lane. With `is_carried` it is the leader's own, which leaves `id` a debt.
   void release_promises(Instant now, const protocol::AccountId& id, int64_t order_count, bool is_carried);
 
@@ -95,10 +101,10 @@ class CreditLedger {
   Account load_account(Instant now, const protocol::AccountId& id) const;
   Account& edit_account(Instant now, const protocol::AccountId& id);
   Account& store_account(const protocol::AccountId& id, const Account& account);
-  bool admit_revocation(Instant now, const protocol::AccountId& id);
+  bool admit_revocation(Instant now, const protocol::AccountId& id, int64_t order_count);
   bool has_floor(const protocol::AccountId& id) const;
-  bool has_shared_allowance(Instant now, ActionKind kind) const;
-  void take_shared_allowance(Instant now, const Account& account);
+  bool has_shared_allowance(Instant now, ActionKind kind, int64_t order_count) const;
+  void take_shared_allowance(Instant now, const Account& account, int64_t order_count);
   bool has_lane_credit(ActionKind kind, bool is_fair) const;
   double get_fair_share(Instant now, const Account& account);
   // The account's usage over its fair share.

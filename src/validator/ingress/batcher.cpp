@@ -1,6 +1,6 @@
 #include "ingress/batcher.hpp"
 
-#include <numeric>
+#include <set>
 
 #include "protocol/limits.hpp"
 
@@ -8,42 +8,32 @@ namespace tuvalo::ingress {
 
 // One relay forwards a whole batch to every peer, so a larger one would stall that relay in a burst.
 constexpr size_t full_order_count = 256;
-static_assert(full_order_count <= protocol::max_batch_order_count);
+static_assert(full_order_count + crypto::max_bundle_slot_count <= protocol::max_batch_order_count);
 constexpr size_t max_batch_count_without_verdict = 2048;
 // A batch covers two thirds of the time to the cutoff, so at most four batch intervals.
 constexpr int max_lookahead_interval_count = 6;
 
-SealedBatch::SealedBatch(std::vector<protocol::OrderId> order_ids, std::vector<SessionId> sessions)
-    : order_ids_(std::move(order_ids)), sessions_(std::move(sessions)), indexes_by_session_(sessions_.size()) {
-  std::iota(indexes_by_session_.begin(), indexes_by_session_.end(), 0);
-  std::ranges::sort(indexes_by_session_, {}, [&](uint32_t index) { return std::pair(sessions_[index], index); });
+const SealedBatch::Bundle* SealedBatch::find_bundle(size_t index) const {
+  const auto found = std::ranges::upper_bound(bundles_, index, {}, &Bundle::end_index);
+  return found != bundles_.end() ? &*found : nullptr;
 }
 
-std::optional<SessionId> SealedBatch::find_sender(size_t index) const {
-  return index < sessions_.size() ? std::optional(sessions_[index]) : std::nullopt;
+std::vector<SessionId> SealedBatch::list_sessions() const {
+  std::set<SessionId> sessions;
+  for (const Bundle& bundle : bundles_) sessions.insert(bundle.session);
+  return {sessions.begin(), sessions.end()};
 }
 
-std::vector<SessionOrders> SealedBatch::group_by_session() const {
-  std::vector<SessionOrders> groups;
-  for (auto begin = indexes_by_session_.begin(); begin != indexes_by_session_.end();) {
-    const SessionId session = sessions_[*begin];
-    const auto end =
-        std::find_if(begin, indexes_by_session_.end(), [&](uint32_t index) { return sessions_[index] != session; });
-    groups.push_back({session, {begin, end}});
-    begin = end;
-  }
-  return groups;
+void Batcher::add(const crypto::PlainBundlePtr& plain, SessionId session) {
+  open_bundles_.push_back(plain);
+  open_order_count_ += plain->get_slot_count();
+  open_senders_.push_back({plain->fingerprint.commitment, session, open_order_count_});
 }
 
-void Batcher::add(const crypto::PlainOrder& order, SessionId session) {
-  open_orders_.push_back(order);
-  open_sessions_.push_back(session);
-}
-
-bool Batcher::is_full() const { return open_sessions_.size() >= full_order_count; }
+bool Batcher::is_full() const { return open_order_count_ >= full_order_count; }
 
 std::optional<Instant> Batcher::get_deadline() const {
-  if (open_sessions_.empty()) return std::nullopt;
+  if (open_bundles_.empty()) return std::nullopt;
   Instant deadline = cutoff_time_;
   if (cutoff_time_ <= seal_time_) {
     deadline = seal_time_ + batch_interval_;
@@ -57,13 +47,11 @@ std::optional<Instant> Batcher::get_deadline() const {
 OutgoingBatch Batcher::seal(Instant now, const execution::EpochKey& key) {
   seal_time_ = now;
   last_token_ = get_open_token();
-  std::vector<protocol::OrderId> order_ids;
-  order_ids.reserve(open_orders_.size());
-  for (const crypto::PlainOrder& order : open_orders_) order_ids.push_back(order.fingerprint.commitment);
-  sealed_.try_emplace(last_token_, std::move(order_ids), open_sessions_);
-  OutgoingBatch batch{last_token_, key.seal_batch(open_orders_)};
-  open_orders_.clear();
-  open_sessions_.clear();
+  sealed_.try_emplace(last_token_, open_senders_);
+  OutgoingBatch batch{last_token_, key.seal_batch(open_bundles_)};
+  open_bundles_.clear();
+  open_senders_.clear();
+  open_order_count_ = 0;
   return batch;
 }
 

@@ -1,4 +1,4 @@
-// Collects admitted orders into batches, and remembers which connection sent each. A pure state machine.
+// Collects admitted bundles into batches, and remembers which connection sent each. A pure state machine.
 #pragma once
 
 #include <map>
@@ -12,28 +12,26 @@ namespace tuvalo::ingress {
 // Never reused.
 using SessionId = uint64_t;
 
-// The orders of one connection in one batch.
-struct SessionOrders {
-  SessionId session = 0;
-  std::span<const uint32_t> indexes;  // Ascending.
-};
-
 class SealedBatch {
  public:
-  SealedBatch(std::vector<protocol::OrderId> order_ids, std::vector<SessionId> sessions);
+  struct Bundle {
+    protocol::OrderId id{};  // of its first slot
+    SessionId session = 0;
+    size_t end_index = 0;  // of its slots in the batch
+  };
 
-  const protocol::OrderId& get_order_id(size_t index) const { return order_ids_[index]; }
-  std::optional<SessionId> find_sender(size_t index) const;
-  // The spans live as long as this batch.
-  std::vector<SessionOrders> group_by_session() const;
+  explicit SealedBatch(std::vector<Bundle> bundles) : bundles_(std::move(bundles)) {}
+
+  // The bundle with the slot at `index`, or null.
+  const Bundle* find_bundle(size_t index) const;
+  // Ascending, without repetitions.
+  std::vector<SessionId> list_sessions() const;
 
   bool has_verdict = false;
   bool is_final = false;
 
  private:
-  std::vector<protocol::OrderId> order_ids_;
-  std::vector<SessionId> sessions_;
-  std::vector<uint32_t> indexes_by_session_;
+  std::vector<Bundle> bundles_;
 };
 
 struct OutgoingBatch {
@@ -53,10 +51,10 @@ class Batcher {
   void set_cutoff_time(Instant time) { cutoff_time_ = time; }
 
   // Requires !is_full().
-  void add(const crypto::PlainOrder& order, SessionId session);
+  void add(const crypto::PlainBundlePtr& plain, SessionId session);
   bool is_full() const;
   // The token that the open batch would get now.
-  BatchToken get_open_token() const { return last_token_ + open_sessions_.size(); }
+  BatchToken get_open_token() const { return last_token_ + open_order_count_; }
   // When the open batch is due. Nothing if it is empty.
   std::optional<Instant> get_deadline() const;
   // Requires an open batch that is not empty.
@@ -74,8 +72,9 @@ class Batcher {
   Instant cutoff_time_ = Instant::min();
   Instant seal_time_ = Instant::min();
   BatchToken last_token_;
-  std::vector<crypto::PlainOrder> open_orders_;
-  std::vector<SessionId> open_sessions_;
+  std::vector<crypto::PlainBundlePtr> open_bundles_;
+  std::vector<SealedBatch::Bundle> open_senders_;
+  size_t open_order_count_ = 0;
   std::map<BatchToken, SealedBatch> sealed_;
 };
 

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "crypto/bundle_testing.hpp"
+
 namespace tuvalo::ingress {
 namespace {
 
@@ -10,13 +12,13 @@ std::vector<int64_t> list_seal_times(Duration cutoff_delay, Duration min_interva
   const execution::EpochKey key({}, protocol::Epoch(1), {});
   const Instant start_time{1s};
   Batcher batcher(3ms);
-  batcher.add({}, 1);
+  batcher.add(crypto::make_test_bundle(), 1);
   batcher.seal(start_time, key);
   batcher.set_cutoff_time(start_time + cutoff_delay);
   batcher.set_min_interval(min_interval);
   std::vector<int64_t> times_ms;
   while (times_ms.size() < batch_count) {
-    batcher.add({}, 1);
+    batcher.add(crypto::make_test_bundle(), 1);
     const Instant deadline = batcher.get_deadline().value();
     batcher.seal(deadline, key);
     times_ms.push_back((deadline - start_time) / 1ms);

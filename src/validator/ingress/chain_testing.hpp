@@ -44,7 +44,7 @@ class ScriptedChain : public protocol::TestChain {
     }
     // The scripted leaders carry nothing.
     void track_promises(promises::PromisedOrders promised) override {
-      for (const promises::PromisedOrder& order : promised.requests | std::views::join) {
+      for (const promises::PromisedBundle& order : promised.requests | std::views::join) {
         promised_orders.push_back(order.order.fingerprint.commitment);
         if (returns_credits) ingress->return_credits(std::array{promises::CreditReturn{order.payer, 1}});
       }
@@ -291,23 +291,26 @@ class ScriptedChain : public protocol::TestChain {
         protocol::Hashed(protocol::BatchHeader{.epoch = key_epoch, .body = batch.digest}), {}, batch.body};
     const execution::VerificationItems items =
         execution::make_verification_items(full, batch.body.orders.witnesses, key_ring_).value();
-    const auto orders = key_ring_.find_key(key_epoch)->open_batch(full);
-    for (size_t index = 0; index < items.size(); ++index) {
-      const execution::DecryptedOrder& opened = *(*orders)[index];
-      if (!crypto::verify_item(items[index].value(), genesis.proof_iteration_count)) {
-        verdict.invalid_indexes.push_back(index);
-        continue;
+    const execution::DecryptedBatchPtr decrypted = key_ring_.find_key(key_epoch)->open_batch(full);
+    const bool is_key_usable =
+        key_epoch == get_epoch() || get_height() < epoch_start_height_ + protocol::previous_key_blocks;
+    std::vector<protocol::BundledAction> actions;
+    for (const crypto::OpenedBundle& bundle : decrypted->bundles) {
+      const size_t invalid_count = verdict.invalid_indexes.size();
+      for (size_t index = bundle.first_index; index < bundle.first_index + bundle.entry.slot_count; ++index) {
+        if (!crypto::verify_item(items[index].value(), genesis.proof_iteration_count))
+          verdict.invalid_indexes.push_back(index);
       }
-      const protocol::Action action = protocol::decode_action(opened.action).value();
-      const protocol::OrderId id = opened.fingerprint.commitment;
-      const bool is_key_usable =
-          key_epoch == get_epoch() || get_height() < epoch_start_height_ + protocol::previous_key_blocks;
-      if (!is_key_usable || action.expiry.height <= get_height() || !used_ids_.insert(id).second) continue;
-      const auto* account_action = std::get_if<protocol::AccountAction>(&action.body);
-      if (account_action == nullptr) {
-        add_outcome(updates[crypto::derive_account_id(opened.signer)], id);
-      } else {
-        add_action(*account_action, id, action.expiry.height, updates);
+      if (verdict.invalid_indexes.size() > invalid_count || !is_key_usable) continue;
+      TUVALO_ASSERT(protocol::decode_bundle(decrypted->get_view(bundle), actions));
+      for (const auto& [action, slot_index] : actions) {
+        const protocol::OrderId id = decrypted->commitments[bundle.first_index + slot_index];
+        if (action.expiry.height <= get_height() || !used_ids_.insert(id).second) continue;
+        if (const auto* account_action = std::get_if<protocol::AccountAction>(&action.body)) {
+          add_action(*account_action, id, action.expiry.height, updates);
+        } else {
+          add_outcome(updates[crypto::derive_account_id(bundle.entry.signer)], id);
+        }
       }
     }
     if (!batch.validator->ingress) return;

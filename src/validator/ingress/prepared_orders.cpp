@@ -5,37 +5,57 @@ namespace {
 
 using protocol::DisconnectReason;
 
-std::optional<ActionSummary> summarize_action(const crypto::SignedAction& signed_action) {
-  const std::optional<protocol::Action> action = protocol::decode_action(signed_action.action);
-  if (!action) return std::nullopt;
-  const auto* body = std::get_if<protocol::AccountAction>(&action->body);
-  return ActionSummary{body != nullptr ? body->account : crypto::derive_account_id(signed_action.signer),
-                       action->expiry, flow::classify_action(*action, signed_action.signer)};
+std::optional<BundleSummary> summarize_bundle(const crypto::SignedBundle& bundle) {
+  thread_local std::vector<protocol::BundledAction> actions;
+  if (!protocol::decode_bundle(bundle.get_view(), actions)) return std::nullopt;
+  const protocol::Action& first = actions.front().action;
+  const auto* body = std::get_if<protocol::AccountAction>(&first.body);
+  return BundleSummary{body != nullptr ? body->account : crypto::derive_account_id(bundle.signer), first.expiry,
+                       flow::classify_bundle(actions, bundle.signer)};
 }
 
-PreparedOrders reserve_orders(size_t order_count) {
+// A message past the limit is refused before any work on it. `count_slots` gives at least 1, so that it bounds `items`.
+PreparedOrders start_preparation(const auto& items, const auto& count_slots) {
   PreparedOrders prepared;
-  prepared.orders.reserve(order_count);
-  prepared.actions.reserve(order_count);
+  for (const auto& item : items) prepared.slot_count += std::max<size_t>(count_slots(item), 1);
+  if (prepared.slot_count > protocol::max_message_slot_count) {
+    prepared.failure = {DisconnectReason::limit_exceeded,
+                        fmt::format("{} orders in one message, at most {} allowed", prepared.slot_count,
+                                    protocol::max_message_slot_count)};
+  }
   return prepared;
 }
 
-void add_order(PreparedOrders& prepared, const crypto::PlainOrder& order) {
-  prepared.orders.push_back({order});
-  prepared.actions.push_back(summarize_action(order.signed_action));
+void add_bundle(PreparedOrders& prepared, crypto::PlainBundlePtr plain) {
+  prepared.summaries.push_back(summarize_bundle(plain->bundle));
+  prepared.bundles.push_back({std::move(plain)});
 }
 
 }  // namespace
 
-PreparedOrders hash_orders(const protocol::ChainId& chain_id, const protocol::PromiseRequest& request) {
-  PreparedOrders prepared = reserve_orders(request.orders.size());
-  for (const auto& [signed_action, proof] : request.orders)
-    add_order(prepared, crypto::make_plain_order(chain_id, signed_action, proof));
+PreparedOrders count_orders(const protocol::PromiseRequest& request) {
+  return start_preparation(request.bundles, std::mem_fn(&crypto::ProvenBundle::get_slot_count));
+}
+
+PreparedOrders hash_orders(const protocol::ChainId& chain_id, protocol::PromiseRequest request) {
+  PreparedOrders prepared = count_orders(request);
+  for (crypto::ProvenBundle& proven : request.bundles) {
+    if (prepared.failure) break;
+    if (proven.has_valid_counts()) {
+      add_bundle(prepared, crypto::make_plain_bundle(chain_id, std::move(proven)));
+    } else {
+      prepared.failure = {DisconnectReason::malformed_message,
+                          fmt::format("a bundle has {} slots and {} proofs; expected 1 to {} of each",
+                                      proven.get_slot_count(), proven.proofs.size(), crypto::max_bundle_slot_count)};
+    }
+  }
   return prepared;
 }
 
 PreparedOrders open_envelopes(EnvelopeOpeners& openers, const protocol::Submit& submit) {
-  PreparedOrders prepared = reserve_orders(submit.envelopes.size());
+  PreparedOrders prepared = start_preparation(
+      submit.envelopes, [](const crypto::Envelope& envelope) { return crypto::count_slots(envelope); });
+  if (prepared.failure) return prepared;
   for (const crypto::Envelope& envelope : submit.envelopes) {
     const protocol::Epoch key_epoch(crypto::get_key_epoch(envelope));
     const auto found = openers.find(key_epoch);
@@ -46,13 +66,13 @@ PreparedOrders open_envelopes(EnvelopeOpeners& openers, const protocol::Submit& 
     }
     crypto::EnvelopeOpener& opener = found->second;
     const uint64_t key_exchange_count = opener.get_key_exchange_count();
-    const auto opened = opener.open(envelope);
+    auto opened = opener.open(envelope);
     prepared.key_exchange_count += opener.get_key_exchange_count() - key_exchange_count;
     if (!opened) {
       prepared.failure = {DisconnectReason::invalid_envelope, std::string(get_name(opened.error()))};
       break;
     }
-    add_order(prepared, *opened);
+    add_bundle(prepared, std::move(*opened));
   }
   return prepared;
 }

@@ -41,35 +41,36 @@ void PromiseForwarder::activate() {
   if (!std::exchange(is_active_, true) && view_) connections_.connect_to_leaders(clock_.get_now(), *view_);
 }
 
-void PromiseForwarder::add_order(const crypto::PlainOrder& order, SessionId session, BatchToken token) {
+void PromiseForwarder::add_bundle(const crypto::PlainBundlePtr& plain, SessionId session, BatchToken token) {
   activate();
   const uint64_t number = get_end();
-  PendingOrder& pending = orders_.emplace_back(PendingOrder{order, session, token, clock_.get_now()});
-  const auto [newest, is_new] = newest_numbers_.try_emplace(order.fingerprint.commitment, number);
+  unsent_slot_count_ += plain->get_slot_count();
+  PendingBundle& pending = orders_.emplace_back(PendingBundle{plain, session, token, clock_.get_now()});
+  const auto [newest, is_new] = newest_numbers_.try_emplace(plain->fingerprint.commitment, number);
   if (!is_new) pending.previous_copy_number = std::exchange(newest->second, number);
 }
 
-bool PromiseForwarder::is_preconfirmed(const PendingOrder& order) const {
+bool PromiseForwarder::is_preconfirmed(const PendingBundle& order) const {
   return order.promised_slot && (!open_slot_ || order.promised_slot <= open_slot_);
 }
 
-bool PromiseForwarder::awaits_promise(const PendingOrder* order, const promises::Slot& slot) const {
+bool PromiseForwarder::awaits_promise(const PendingBundle* order, const promises::Slot& slot) const {
   return order != nullptr && !is_preconfirmed(*order) && (!order->promised_slot || slot < order->promised_slot);
 }
 
 void PromiseForwarder::forget_orders(BatchToken token) {
   for (; !orders_.empty() && (is_preconfirmed(orders_.front()) || orders_.front().token <= token); ++begin_) {
-    const auto newest = newest_numbers_.find(orders_.front().order.fingerprint.commitment);
+    const auto newest = newest_numbers_.find(orders_.front().plain->fingerprint.commitment);
     if (newest != newest_numbers_.end() && newest->second == begin_) newest_numbers_.erase(newest);
     orders_.pop_front();
   }
 }
 
-PromiseForwarder::PendingOrder* PromiseForwarder::find_order(std::optional<uint64_t> number) {
+PromiseForwarder::PendingBundle* PromiseForwarder::find_order(std::optional<uint64_t> number) {
   return number && *number >= begin_ ? &orders_[*number - begin_] : nullptr;
 }
 
-PromiseForwarder::PendingOrder* PromiseForwarder::find_newest_copy(const protocol::OrderId& id) {
+PromiseForwarder::PendingBundle* PromiseForwarder::find_newest_copy(const protocol::OrderId& id) {
   const auto found = newest_numbers_.find(id);
   return found != newest_numbers_.end() ? find_order(found->second) : nullptr;
 }
@@ -80,13 +81,13 @@ std::optional<Instant> PromiseForwarder::send_requests() {
   while (answered_end_ < get_end() && find_order(answered_end_)->promised_slot) ++answered_end_;
   if (answered_end_ == get_end()) return std::nullopt;
   const Instant now = clock_.get_now();
-  const bool is_packet_full = get_end() - sent_end_ >= protocol::max_submit_envelope_count;
+  const bool is_packet_full = unsent_slot_count_ >= protocol::max_message_slot_count;
   if (now < router_.get_next_packet_time() && !is_packet_full) return router_.get_next_packet_time();
   const PromiseRouter::UnansweredOrder oldest{answered_end_, find_order(answered_end_)->arrival_time};
-  sent_end_ = get_end();
+  unsent_slot_count_ = 0;
   const bool may_repeat = has_decline_ || is_hedging_;
   const auto hedged_order = may_repeat ? std::optional(oldest) : std::nullopt;
-  for (const PromiseRouter::Request& request : router_.plan_requests(now, sent_end_, hedged_order))
+  for (const PromiseRouter::Request& request : router_.plan_requests(now, get_end(), hedged_order))
     send_request(request);
   return router_.get_retry_time(now, oldest);
 }
@@ -95,18 +96,28 @@ void PromiseForwarder::send_request(const PromiseRouter::Request& request) {
   has_decline_ = false;
   const bool is_local = request.leader == view_->own_index;
   protocol::TraderMessage message = protocol::PromiseRequest{};
-  auto& forwarded = std::get<protocol::PromiseRequest>(message).orders;
-  for (uint64_t number = std::max(request.begin, begin_); number < request.end; ++number) {
-    const PendingOrder& pending = orders_[number - begin_];
-    if (!pending.promised_slot && !is_local) forwarded.emplace_back(pending.order.signed_action, pending.order.proof);
-    if (!pending.promised_slot && is_local && !handlers_.promise_locally(pending.order)) {
-      return router_.on_declined(clock_.get_now(), request.leader);
-    }
-    if (forwarded.size() < (number + 1 == request.end ? 1 : protocol::max_submit_envelope_count)) continue;
-    if (!connections_.is_ready(request.leader)) return router_.on_declined(clock_.get_now(), request.leader);
+  auto& forwarded = std::get<protocol::PromiseRequest>(message).bundles;
+  size_t slot_count = 0;
+  const auto send_message = [&] {
+    if (!connections_.is_ready(request.leader)) return false;
     connections_.send(request.leader, std::make_shared<const Bytes>(encode(message)));
     forwarded.clear();
+    slot_count = 0;
+    return true;
+  };
+  const auto ask_leader = [&](const crypto::PlainBundlePtr& plain) {
+    if (is_local) return handlers_.promise_locally(plain);
+    if (slot_count + plain->get_slot_count() > protocol::max_message_slot_count && !send_message()) return false;
+    slot_count += plain->get_slot_count();
+    forwarded.push_back(*plain);
+    return true;
+  };
+  bool is_accepted = true;
+  for (uint64_t number = std::max(request.begin, begin_); number < request.end && is_accepted; ++number) {
+    const PendingBundle& pending = orders_[number - begin_];
+    is_accepted = pending.promised_slot || ask_leader(pending.plain);
   }
+  if (!is_accepted || (!forwarded.empty() && !send_message())) router_.on_declined(clock_.get_now(), request.leader);
 }
 
 void PromiseForwarder::on_message(ValidatorIndex leader, const protocol::ValidatorMessage& message) {
@@ -133,27 +144,29 @@ void PromiseForwarder::on_preconfirmation(ValidatorIndex leader, const Preconfir
     return router_.on_declined(clock_.get_now(), leader);
   }
 
-  std::map<SessionId, Preconfirmation> replies;
+  std::map<SessionId, std::pair<Preconfirmation, size_t>> replies;  // with their order counts
   bool has_latency_sample = false;
   for (uint32_t index = 0; index < orders.size(); ++index) {
-    PendingOrder* copy = find_newest_copy(orders[index].commitment);
-    if (!awaits_promise(copy, slot) || copy->order.fingerprint != orders[index]) continue;
+    PendingBundle* copy = find_newest_copy(orders[index].commitment);
+    if (!awaits_promise(copy, slot) || copy->plain->fingerprint != orders[index]) continue;
     if (!copy->promised_slot && !std::exchange(has_latency_sample, true))
       router_.add_latency_sample(clock_.get_now() - copy->arrival_time);
     for (; awaits_promise(copy, slot); copy = find_order(copy->previous_copy_number)) {
       copy->promised_slot = slot;
-      if (copy->order.fingerprint != orders[index]) continue;
-      Preconfirmation& reply = replies[copy->session];
+      if (copy->plain->fingerprint != orders[index]) continue;
+      auto& [reply, order_count] = replies[copy->session];
       if (!reply.indexes.empty() && reply.indexes.back() == index) continue;
       reply.indexes.push_back(index);
       reply.orders.push_back(orders[index]);
+      order_count += copy->plain->get_slot_count();
     }
   }
-  for (auto& [session, reply] : replies) {
+  for (auto& [session, counted_reply] : replies) {
+    auto& [reply, order_count] = counted_reply;
     reply.promise = promise;
     reply.group_path = group_path;
     reply.proof = tree.get_multi_proof(reply.indexes);
-    handlers_.on_preconfirmed(session, std::move(reply));
+    handlers_.on_preconfirmed(session, std::move(reply), order_count);
   }
 }
 

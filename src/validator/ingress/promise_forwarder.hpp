@@ -16,8 +16,9 @@ class PromiseForwarder {
  public:
   struct Handlers {
     // This validator is the leader to ask. Returns false if it declines.
-    std::function<bool(const crypto::PlainOrder& order)> promise_locally;
-    std::function<void(SessionId session, protocol::Preconfirmation preconfirmation)> on_preconfirmed;
+    std::function<bool(const crypto::PlainBundlePtr& plain)> promise_locally;
+    std::function<void(SessionId session, protocol::Preconfirmation preconfirmation, size_t order_count)>
+        on_preconfirmed;
   };
 
   PromiseForwarder(net::Loop& loop, const Clock& clock, const net::IdentityIssuer& issuer, Handlers handlers);
@@ -29,8 +30,8 @@ class PromiseForwarder {
   void set_open_slot(const promises::Slot& slot) { open_slot_ = slot; }
   // From now on, connections to upcoming leaders are opened ahead of the orders.
   void activate();
-  // `token` is that of a batch that would end with this order.
-  void add_order(const crypto::PlainOrder& order, SessionId session, BatchToken token);
+  // `token` is that of a batch that would end with this bundle.
+  void add_bundle(const crypto::PlainBundlePtr& plain, SessionId session, BatchToken token);
   // Stops asking for the orders up to `token`.
   void forget_orders(BatchToken token);
   void on_preconfirmation(protocol::ValidatorIndex leader, const protocol::Preconfirmation& preconfirmation);
@@ -38,8 +39,8 @@ class PromiseForwarder {
   std::optional<Instant> send_requests();
 
  private:
-  struct PendingOrder {
-    crypto::PlainOrder order;
+  struct PendingBundle {
+    crypto::PlainBundlePtr plain;
     SessionId session = 0;
     BatchToken token;
     Instant arrival_time;
@@ -49,12 +50,12 @@ class PromiseForwarder {
 
   uint64_t get_end() const { return begin_ + orders_.size(); }
   // Whether it has a promise that its client can report.
-  bool is_preconfirmed(const PendingOrder& order) const;
-  bool awaits_promise(const PendingOrder* order, const promises::Slot& slot) const;
+  bool is_preconfirmed(const PendingBundle& order) const;
+  bool awaits_promise(const PendingBundle* order, const promises::Slot& slot) const;
   bool is_reachable(protocol::ValidatorIndex leader) const;
   std::optional<protocol::ValidatorIndex> find_unhedged_leader() const;
-  PendingOrder* find_order(std::optional<uint64_t> number);
-  PendingOrder* find_newest_copy(const protocol::OrderId& id);
+  PendingBundle* find_order(std::optional<uint64_t> number);
+  PendingBundle* find_newest_copy(const protocol::OrderId& id);
   void send_request(const protocol::PromiseRouter::Request& request);
   void on_message(protocol::ValidatorIndex leader, const protocol::ValidatorMessage& message);
 
@@ -68,10 +69,10 @@ class PromiseForwarder {
   std::vector<protocol::ValidatorIndex> leaders_;  // in the order to ask without hedging
   LeaderConnections connections_;
   protocol::PromiseRouter router_;
-  std::deque<PendingOrder> orders_;
+  std::deque<PendingBundle> orders_;
   uint64_t begin_ = 0;         // the number of orders_.front()
   uint64_t answered_end_ = 0;  // every order below it has a promise
-  uint64_t sent_end_ = 0;
+  size_t unsent_slot_count_ = 0;
   boost::unordered_flat_map<protocol::OrderId, uint64_t, FixedBytesHash> newest_numbers_;
 };
 

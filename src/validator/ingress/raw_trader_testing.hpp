@@ -13,6 +13,7 @@ struct RawTrader {
   AccountId account;
   crypto::SeededRandom random;
   crypto::EnvelopeSealer sealer = create_sealer();
+  crypto::Prover prover{chain.genesis.proof_iteration_count};
   net::ConnectionPtr connection;
   std::vector<ValidatorMessage> received;
 
@@ -28,7 +29,7 @@ struct RawTrader {
 
   crypto::EnvelopeSealer create_sealer() {
     return crypto::EnvelopeSealer::create(chain.chain_id, chain.get_epoch().value, *chain.committee->get_info().keys,
-                                          chain.genesis.proof_iteration_count, random)
+                                          random)
         .value();
   }
   void send(const TraderMessage& message) const { connection->send(encode(message)); }
@@ -44,24 +45,30 @@ struct RawTrader {
     send(Hello{.chain_id = chain.chain_id, .known_epoch = chain.get_epoch()});
     send(make_login_request());
   }
-  crypto::SignedAction sign(const TradingAction& operation = PlaceOrder{}, int64_t expiry_blocks = 8) {
+  // The bundle has `action_count` copies of `operation`.
+  crypto::SignedBundle sign(const TradingAction& operation = PlaceOrder{}, int64_t expiry_blocks = 8,
+                            size_t action_count = 1) {
     const Action action{{chain.get_height() + expiry_blocks, UINT64_MAX}, AccountAction{account, operation}};
-    return crypto::sign_action(chain.chain_id, key, encode_action(action), random.generate_bytes<16>());
+    return crypto::sign_bundle(chain.chain_id, key, encode_bundle(std::vector(action_count, action)),
+                               random.generate_bytes<16>());
+  }
+  crypto::ProvenBundle prove(const crypto::SignedBundle& bundle) const {
+    return crypto::prove_bundle(chain.chain_id, prover, bundle);
   }
   std::vector<crypto::Envelope> seal_orders(size_t order_count) {
     std::vector<crypto::Envelope> envelopes(order_count);
-    for (crypto::Envelope& envelope : envelopes) envelope = sealer.seal(sign());
+    for (crypto::Envelope& envelope : envelopes) envelope = sealer.seal(prove(sign()));
     return envelopes;
   }
   PromiseRequest make_promise_request(size_t order_count) {
     PromiseRequest request;
-    while (request.orders.size() < order_count) request.orders.emplace_back(sign(), crypto::Proof{});
+    while (request.bundles.size() < order_count) request.bundles.push_back({sign(), {crypto::Proof{}}});
     return request;
   }
-  void submit(const crypto::SignedAction& action, size_t copy_count = 1) {
-    for (size_t sent = 0; sent < copy_count; sent += max_submit_envelope_count) {
-      send(Submit{std::vector(std::min(copy_count - sent, max_submit_envelope_count), sealer.seal(action))});
-    }
+  void submit(const crypto::SignedBundle& bundle, size_t copy_count = 1) {
+    const size_t max_count = max_message_slot_count / bundle.slots.size();
+    for (size_t sent = 0; sent < copy_count; sent += max_count)
+      send(Submit{std::vector(std::min(copy_count - sent, max_count), sealer.seal(prove(bundle)))});
   }
 
   template <class Message>

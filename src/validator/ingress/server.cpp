@@ -134,11 +134,9 @@ void Server::on_frame(SessionId id, ByteView frame) {
   const auto prepare_message = [&, may_promise = is_promising()] {
     message = decode<protocol::TraderMessage>(frame);
     if (!message) return;
-    const auto* request = std::get_if<protocol::PromiseRequest>(&*message);
-    if (request != nullptr && may_promise) prepared = hash_orders(chain_id_, *request);
-    const auto* submit = std::get_if<protocol::Submit>(&*message);
-    if (submit != nullptr && submit->envelopes.size() <= protocol::max_submit_envelope_count)
-      prepared = open_envelopes(openers, *submit);
+    if (auto* request = std::get_if<protocol::PromiseRequest>(&*message))
+      prepared = may_promise ? hash_orders(chain_id_, std::move(*request)) : count_orders(*request);
+    if (const auto* submit = std::get_if<protocol::Submit>(&*message)) prepared = open_envelopes(openers, *submit);
   };
   environment_.loop.run_unlocked(std::ref(prepare_message));
   if (sessions_.find(id) == nullptr) return;
@@ -151,8 +149,8 @@ void Server::on_frame(SessionId id, ByteView frame) {
     return disconnect(session, {DisconnectReason::malformed_message, "Hello must be the first message, and only that"});
   }
   Handled handled = std::visit(
-      Overloaded{[&](protocol::PromiseRequest& request) { return handle(session, request, std::move(prepared)); },
-                 [&](protocol::Submit& submit) { return handle(session, submit, prepared); },
+      Overloaded{[&](protocol::PromiseRequest& /*request*/) { return promise_bundles(session, std::move(prepared)); },
+                 [&](protocol::Submit& submit) { return admit_bundles(session, prepared, submit.needs_promises); },
                  [&](auto& other) { return handle(session, other); }},
       *message);
   if (!handled) return disconnect(session, std::move(handled.error()));

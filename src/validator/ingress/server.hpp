@@ -104,14 +104,13 @@ class Server final : public Ingress, public std::enable_shared_from_this<Server>
 
   // Only the calling thread uses the result, so it stays valid outside the lock.
   EnvelopeOpeners& update_shard_openers();
-  Handled handle(Session& session, const protocol::Submit& submit, const PreparedOrders& prepared);
-  static Handled charge_orders(Session& session, size_t order_count, Instant now);
+  Handled admit_bundles(Session& session, const PreparedOrders& prepared, bool needs_promises);
   static bool is_logged_in(const Session& session, const protocol::AccountId& account,
                            const protocol::PublicKey& signer);
   // False in an epoch of protocol version 1, which only finishes the blocks of an earlier release.
   bool takes_orders() const { return epoch_proofs_.back().info.get_version() > protocol::last_frozen_version; }
-  std::optional<protocol::AdmissionRefusal> admit(Session& session, const crypto::PlainOrder& order,
-                                                  const std::optional<ActionSummary>& action, bool needs_promise,
+  std::optional<protocol::AdmissionRefusal> admit(Session& session, const crypto::PlainBundlePtr& plain,
+                                                  const std::optional<BundleSummary>& summary, bool needs_promise,
                                                   Instant now);
   void seal_batch();
   void seal_batch_when_due();
@@ -120,19 +119,19 @@ class Server final : public Ingress, public std::enable_shared_from_this<Server>
   void push_updates(Session& session);
 
   Handled handle(Session& session, const protocol::Subscribe& request);
-  // `prepared` is empty if this validator was not promising when `request` arrived.
-  Handled handle(Session& session, const protocol::PromiseRequest& request, PreparedOrders prepared);
-  Handled promise_forwarded_orders(Session& session, std::vector<promises::PromisedOrder> orders, Instant now);
+  // `prepared` has no bundle if this validator was not promising when the request arrived.
+  Handled promise_bundles(Session& session, PreparedOrders prepared);
+  Handled promise_forwarded_orders(Session& session, std::vector<promises::PromisedBundle> orders, Instant now);
   Handled decline(Session& session, protocol::DeclineReason reason);
   bool is_promising() const;
   bool is_consensus_key(const protocol::PublicKey& key) const;
   // Requires is_promising(). An order that expires below this validator's block would be carried in vain.
-  bool can_promise(const crypto::SignedAction& action) const;
+  bool can_promise(const crypto::SignedBundle& bundle) const;
   // Both require is_promising(). The first requires a credit that each payer holds; the second returns false if `payer`
   // runs out of them.
-  void promise_orders(promises::RequesterId requester, std::vector<promises::PromisedOrder> orders, Instant now);
+  void promise_orders(promises::RequesterId requester, std::vector<promises::PromisedBundle> orders, Instant now);
   bool promise_admitted_orders(promises::RequesterId requester, const promises::PayerId& payer,
-                               std::vector<promises::PromisedOrder> orders, Instant now);
+                               std::vector<promises::PromisedBundle> orders, Instant now);
   void sign_promise(promises::PromiseDraft draft);
   void send_due_promises();
   void send_promise(promises::PromiseReply reply);

@@ -26,16 +26,6 @@ void encode_proven_updates(Bytes& frame, const protocol::ResultCertificate& cert
 
 }  // namespace
 
-Server::Handled Server::charge_orders(Session& session, size_t order_count, Instant now) {
-  if (order_count > protocol::max_submit_envelope_count) {
-    return make_disconnect(DisconnectReason::limit_exceeded,
-                           fmt::format("{} envelopes in one message, at most {} allowed", order_count,
-                                       protocol::max_submit_envelope_count));
-  }
-  session.work.take(work_quota, now, static_cast<int64_t>(order_count));
-  return {};
-}
-
 EnvelopeOpeners& Server::update_shard_openers() {
   const size_t shard_index = environment_.loop.get_shard_index();
   if (shard_index >= shard_openers_.size()) shard_openers_.resize(shard_index + 1);
@@ -52,16 +42,16 @@ EnvelopeOpeners& Server::update_shard_openers() {
   return openers;
 }
 
-Server::Handled Server::handle(Session& session, const protocol::Submit& submit, const PreparedOrders& prepared) {
+Server::Handled Server::admit_bundles(Session& session, const PreparedOrders& prepared, bool needs_promises) {
   const Instant now = get_now();
-  TUVALO_TRY(charge_orders(session, submit.envelopes.size(), now));
-  session.work.take(work_quota, now, key_exchange_work * static_cast<int64_t>(prepared.key_exchange_count));
+  session.work.take(work_quota, now,
+                    static_cast<int64_t>(prepared.slot_count + key_exchange_work * prepared.key_exchange_count));
   protocol::Refusals refusals;
-  for (size_t index = 0; index < prepared.orders.size(); ++index) {
-    const crypto::PlainOrder& order = prepared.orders[index].order;
-    if (const auto refusal = admit(session, order, prepared.actions[index], submit.needs_promises, now)) {
-      ++statistics_.refusal_counts.at(static_cast<size_t>(*refusal));
-      refusals.orders.push_back({order.fingerprint.commitment, *refusal});
+  for (size_t index = 0; index < prepared.bundles.size(); ++index) {
+    const crypto::PlainBundlePtr& plain = prepared.bundles[index].plain;
+    if (const auto refusal = admit(session, plain, prepared.summaries[index], needs_promises, now)) {
+      statistics_.refusal_counts.at(static_cast<size_t>(*refusal)) += plain->get_slot_count();
+      refusals.orders.push_back({plain->fingerprint.commitment, *refusal});
     }
   }
   if (!refusals.orders.empty()) send(session, std::move(refusals));
@@ -76,23 +66,25 @@ bool Server::is_logged_in(const Session& session, const protocol::AccountId& acc
   return login != session.logins.end() && login->second.key == signer;
 }
 
-std::optional<AdmissionRefusal> Server::admit(Session& session, const crypto::PlainOrder& order,
-                                              const std::optional<ActionSummary>& action, bool needs_promise,
+std::optional<AdmissionRefusal> Server::admit(Session& session, const crypto::PlainBundlePtr& plain,
+                                              const std::optional<BundleSummary>& summary, bool needs_promise,
                                               Instant now) {
   if (!takes_orders()) return AdmissionRefusal::stalled;
-  if (!action) return AdmissionRefusal::malformed_action;
-  if (!is_logged_in(session, action->account, order.signed_action.signer)) return AdmissionRefusal::not_logged_in;
-  update_owner(session, action->account);
-  if (const auto refusal = expiry_window_.check_expiry(action->expiry)) return refusal;
-  const std::optional<flow::Denial> denial = credits_.admit_action(now, action->account, action->kind, !needs_promise);
+  if (!summary) return AdmissionRefusal::malformed_action;
+  if (!is_logged_in(session, summary->account, plain->bundle.signer)) return AdmissionRefusal::not_logged_in;
+  update_owner(session, summary->account);
+  if (const auto refusal = expiry_window_.check_expiry(summary->expiry)) return refusal;
+  const size_t order_count = plain->get_slot_count();
+  const std::optional<flow::Denial> denial =
+      credits_.admit_action(now, summary->account, summary->kind, !needs_promise, static_cast<int64_t>(order_count));
   if (denial == flow::Denial::quota) return AdmissionRefusal::account_quota;
-  if (denial || credits_.is_rationed(now, action->account)) close_direct_path(session, now);
+  if (denial || credits_.is_rationed(now, summary->account)) close_direct_path(session, now);
   if (denial) return expiry_window_.is_stalled ? AdmissionRefusal::stalled : AdmissionRefusal::overloaded;
 
-  ++statistics_.admitted_count;
-  batcher_.add(order, session.id);
-  if (needs_promise || now < session.rationed_end_time || !credits_.is_within_quota(now, action->account))
-    forwarder_.add_order(order, session.id, batcher_.get_open_token());
+  statistics_.admitted_count += order_count;
+  batcher_.add(plain, session.id);
+  if (needs_promise || now < session.rationed_end_time || !credits_.is_within_quota(now, summary->account))
+    forwarder_.add_bundle(plain, session.id, batcher_.get_open_token());
   if (batcher_.is_full()) seal_batch();
   return std::nullopt;
 }
@@ -122,11 +114,9 @@ void Server::on_verdict(BatchToken token, const protocol::Verdict& verdict) {
   if (batch == nullptr) return;
   batch->has_verdict = true;
   for (const uint16_t index : verdict.invalid_indexes) {
-    const std::optional<SessionId> sender = batch->find_sender(index);
-    if (Session* session = sender ? sessions_.find(*sender) : nullptr) {
-      disconnect(*session,
-                 {DisconnectReason::invalid_proof_or_signature, "order " + to_hex(batch->get_order_id(index))});
-    }
+    const SealedBatch::Bundle* bundle = batch->find_bundle(index);
+    if (Session* session = bundle != nullptr ? sessions_.find(bundle->session) : nullptr)
+      disconnect(*session, {DisconnectReason::invalid_proof_or_signature, "order " + to_hex(bundle->id)});
   }
   batcher_.erase_finished();
 }
@@ -141,8 +131,8 @@ void Server::on_abandoned(BatchToken token) {
   forwarder_.forget_orders(token);
   const SealedBatch* batch = batcher_.find(token);
   if (batch == nullptr) return;
-  for (const SessionOrders& orders : batch->group_by_session()) {
-    if (Session* session = sessions_.find(orders.session)) {
+  for (const SessionId id : batch->list_sessions()) {
+    if (Session* session = sessions_.find(id)) {
       disconnect(*session, {DisconnectReason::batch_abandoned, "send the unresolved orders again"});
     }
   }

@@ -112,17 +112,20 @@ bool Server::is_promising() const {
 }
 
 // Any block from the next one to the reserved slot's may carry the order, so its expiry must suit them all.
-bool Server::can_promise(const crypto::SignedAction& action) const {
-  const protocol::Expiry expiry = protocol::decode_expiry(action.action);
+bool Server::can_promise(const crypto::SignedBundle& bundle) const {
+  const protocol::Expiry expiry = protocol::decode_bundle_header(bundle.header).expiry;
   return !expiry_window_.check_expiry(expiry) &&
          expiry.height <= expiry_window_.get_final_height() + 1 + protocol::max_expiry_blocks &&
-         replies_.can_execute(signer_->get_slot(), action);
+         replies_.can_execute(signer_->get_slot(), bundle);
 }
 
-void Server::promise_orders(promises::RequesterId requester, std::vector<promises::PromisedOrder> orders, Instant now) {
+void Server::promise_orders(promises::RequesterId requester, std::vector<promises::PromisedBundle> orders,
+                            Instant now) {
   if (orders.empty()) return;
-  for (promises::PromisedOrder& order : orders) order.arrival_time = now;
-  statistics_.promised_count += orders.size();
+  for (promises::PromisedBundle& promised : orders) {
+    promised.arrival_time = now;
+    statistics_.promised_count += promised.plain->get_slot_count();
+  }
   auto new_draft = signer_->add_orders(environment_.loop.get_shard_index(), requester, std::move(orders));
   // The task runs once the loop has read every socket that is ready, so one signature covers them all.
   if (new_draft) {
@@ -137,11 +140,12 @@ void Server::promise_orders(promises::RequesterId requester, std::vector<promise
 
 // An order that the ingress would refuse by name gets no promise and no reply.
 bool Server::promise_admitted_orders(promises::RequesterId requester, const promises::PayerId& payer,
-                                     std::vector<promises::PromisedOrder> orders, Instant now) {
+                                     std::vector<promises::PromisedBundle> orders, Instant now) {
   std::erase_if(orders,
-                [this](const promises::PromisedOrder& promised) { return !can_promise(promised.order.signed_action); });
+                [this](const promises::PromisedBundle& promised) { return !can_promise(promised.plain->bundle); });
   auto end = orders.begin();
-  for (; end != orders.end() && !credits_.hold_forwarded_promise(now, payer); ++end) end->payer = payer;
+  for (; end != orders.end() && !credits_.hold_forwarded_promise(now, payer, end->get_order_count()); ++end)
+    end->payer = payer;
   const bool has_credit = end == orders.end();
   orders.erase(end, orders.end());
   promise_orders(requester, std::move(orders), now);
@@ -154,28 +158,28 @@ Server::Handled Server::decline(Session& session, DeclineReason reason) {
   return {};
 }
 
-Server::Handled Server::handle(Session& session, const protocol::PromiseRequest& request, PreparedOrders prepared) {
+Server::Handled Server::promise_bundles(Session& session, PreparedOrders prepared) {
   const Instant now = get_now();
-  std::vector<promises::PromisedOrder>& orders = prepared.orders;
-  TUVALO_TRY(charge_orders(session, request.orders.size(), now));
-  if (!is_promising() || orders.size() != request.orders.size()) return decline(session, DeclineReason::not_leading);
+  if (prepared.failure) return tl::unexpected(*prepared.failure);
+  session.work.take(work_quota, now, static_cast<int64_t>(prepared.slot_count));
+  if (!is_promising() || prepared.bundles.empty()) return decline(session, DeclineReason::not_leading);
+  std::vector<promises::PromisedBundle>& orders = prepared.bundles;
   requesters_.insert(session.id);
   if (session.validator_key) return promise_forwarded_orders(session, std::move(orders), now);
   size_t promised_count = 0;
   bool has_denial = false;
   for (size_t index = 0; index < orders.size(); ++index) {
-    const std::optional<ActionSummary>& action = prepared.actions[index];
-    if (!action || !is_logged_in(session, action->account, orders[index].order.signed_action.signer) ||
-        !can_promise(orders[index].order.signed_action))
-      continue;
-    if (credits_.hold_promise(now, action->account, action->kind)) {
+    const std::optional<BundleSummary>& summary = prepared.summaries[index];
+    const crypto::SignedBundle& bundle = orders[index].plain->bundle;
+    if (!summary || !is_logged_in(session, summary->account, bundle.signer) || !can_promise(bundle)) continue;
+    if (credits_.hold_promise(now, summary->account, summary->kind, orders[index].get_order_count())) {
       has_denial = true;
       continue;
     }
-    if (promised_count < index) orders[promised_count] = orders[index];
-    orders[promised_count++].payer = action->account;
+    if (promised_count < index) orders[promised_count] = std::move(orders[index]);
+    orders[promised_count++].payer = summary->account;
   }
-  orders.resize(promised_count);
+  orders.erase(orders.begin() + static_cast<ptrdiff_t>(promised_count), orders.end());
   promise_orders(session.id, std::move(orders), now);
   // A decline turns the whole connection away, which one account of a broker must not cause.
   return has_denial && promised_count == 0 ? decline(session, DeclineReason::no_credit) : Handled();
@@ -186,7 +190,7 @@ bool Server::is_consensus_key(const protocol::PublicKey& key) const {
          std::ranges::count(epoch_proofs_.back().info.validators, key, &protocol::ValidatorInfo::consensus_key) > 0;
 }
 
-Server::Handled Server::promise_forwarded_orders(Session& session, std::vector<promises::PromisedOrder> orders,
+Server::Handled Server::promise_forwarded_orders(Session& session, std::vector<promises::PromisedBundle> orders,
                                                  Instant now) {
   if (!is_consensus_key(*session.validator_key)) {
     return make_disconnect(DisconnectReason::invalid_login, "the login's consensus key is not in this epoch");
@@ -271,11 +275,11 @@ void Server::hand_over_promised_orders() {
 }
 
 PromiseForwarder::Handlers Server::make_forwarder_handlers() {
-  const auto promise_locally = [this](const crypto::PlainOrder& order) {
-    return is_promising() && promise_admitted_orders(own_forwarder_id, {}, {{order}}, get_now());
+  const auto promise_locally = [this](const crypto::PlainBundlePtr& plain) {
+    return is_promising() && promise_admitted_orders(own_forwarder_id, {}, {{plain}}, get_now());
   };
-  const auto on_preconfirmed = [this](SessionId id, protocol::Preconfirmation preconfirmation) {
-    statistics_.preconfirmed_count += preconfirmation.orders.size();
+  const auto on_preconfirmed = [this](SessionId id, protocol::Preconfirmation preconfirmation, size_t order_count) {
+    statistics_.preconfirmed_count += order_count;
     send_preconfirmation(id, std::move(preconfirmation));
   };
   return {promise_locally, on_preconfirmed};

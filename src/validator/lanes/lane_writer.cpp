@@ -9,9 +9,10 @@ constexpr Duration announcement_retry_interval = 200ms;
 constexpr Duration min_pause_duration = 10ms;
 constexpr Duration relay_margin = 8ms;
 
-std::optional<protocol::WitnessesPtr> strip_commitments(const protocol::WitnessesPtr& witnesses) {
+std::optional<protocol::WitnessesPtr> strip_commitments(const protocol::Batch& batch,
+                                                        const protocol::WitnessesPtr& witnesses) {
   if (!witnesses) return std::nullopt;
-  return std::make_shared<protocol::Witnesses>(witnesses->strip_commitments());
+  return std::make_shared<protocol::Witnesses>(witnesses->strip_commitments(batch.body.orders.entries.layout));
 }
 
 }  // namespace
@@ -72,7 +73,7 @@ void LaneWriter::disseminate(Outstanding& entry, bool is_relayed) {
       is_relayed ? relay_planner_.assign_relay(byte_count) : relay_planner_.choose_relay(byte_count);
   std::vector<ValidatorIndex> recipients =
       relay ? context_.view.upcoming_leaders : context_.list_peers(context_.own_index);
-  const auto witnesses = strip_commitments(entry.witnesses);
+  const auto witnesses = strip_commitments(*entry.batch, entry.witnesses);
   if (relay) {
     entry.direct_recipients = recipients;
     send_to_relay(entry, *relay, witnesses);
@@ -110,7 +111,8 @@ void LaneWriter::replace_failed_relays() {
     // A relay that is only late has probably stalled, and will still forward the batch.
     if (!is_silent) continue;
     const std::optional<ValidatorIndex> relay = relay_planner_.assign_relay(entry.batch->body.get_byte_count());
-    if (relay && !relay_planner_.has_failed(*relay)) send_to_relay(entry, *relay, strip_commitments(entry.witnesses));
+    if (relay && !relay_planner_.has_failed(*relay))
+      send_to_relay(entry, *relay, strip_commitments(*entry.batch, entry.witnesses));
   }
 }
 

@@ -15,10 +15,10 @@ using protocol::ValidatorIndex;
 
 // A batch from its lane's validator, or from a relay.
 struct BatchMessage {
-  BatchPtr batch;
+  protocol::UnpaddedBatch batch;
   // If present, the receiver forwards the batch to every validator but these, which get it from the sender.
   std::optional<std::vector<ValidatorIndex>> relay_exclusions;
-  // For a checker or the relay, without commitments.
+  // For a checker or the relay, without commitments and padding.
   std::optional<protocol::WitnessesPtr> witnesses;
   TUVALO_FIELDS(batch, relay_exclusions, witnesses)
 };

@@ -60,19 +60,21 @@ size_t LaneService::get_free_order_count() const {
   return room.order_count;
 }
 
-bool LaneService::carry_orders(const execution::EpochKey& key, std::span<const crypto::PlainOrder> orders) {
+bool LaneService::carry_orders(const execution::EpochKey& key, std::span<const crypto::PlainBundlePtr> bundles) {
+  const size_t order_count = crypto::count_slots(bundles);
   const double direct_rate = context_.config.lanes.get_direct_order_rate();
-  const size_t batch_order_count =
-      std::min(std::max((orders.size() + max_carry_batch_count - 1) / max_carry_batch_count,
-                        static_cast<size_t>(direct_rate * min_carry_batch_seconds)),
-               protocol::max_batch_order_count);
+  // A batch ends with the bundle that reaches this count.
+  const size_t batch_order_count = std::min(std::max((order_count + max_carry_batch_count - 1) / max_carry_batch_count,
+                                                     static_cast<size_t>(direct_rate * min_carry_batch_seconds)),
+                                            protocol::max_batch_order_count - crypto::max_bundle_slot_count + 1);
   const lanes::LaneRoom room = lanes_.get_room();
-  if (!identity_.is_member() || orders.size() > std::min(room.order_count, room.batch_count * batch_order_count))
+  if (!identity_.is_member() || order_count > std::min(room.order_count, room.batch_count * batch_order_count))
     return false;
-  const bool is_relayed = static_cast<double>(orders.size()) > direct_rate * min_relayed_carry_seconds;
-  for (size_t offset = 0; offset < orders.size(); offset += batch_order_count) {
-    protocol::BatchBody body =
-        key.seal_batch(orders.subspan(offset, std::min(batch_order_count, orders.size() - offset)));
+  const bool is_relayed = static_cast<double>(order_count) > direct_rate * min_relayed_carry_seconds;
+  for (auto end = bundles.begin(); end != bundles.end();) {
+    const auto begin = end;
+    for (size_t count = 0; count < batch_order_count && end != bundles.end(); ++end) count += (*end)->get_slot_count();
+    protocol::BatchBody body = key.seal_batch({begin, end});
     const protocol::BodyDigest digest = body.compute_digest();
     lanes_.submit_batch(context_.clock.get_now(), {}, std::move(body), digest, is_relayed);
   }

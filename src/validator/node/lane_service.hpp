@@ -24,7 +24,7 @@ class LaneService {
   // Returns false if the lane has no room, as during a halt, or this validator has no lane.
   bool submit_record(Bytes record);
   // Puts promised orders in this lane. Returns false if it has no room for them.
-  bool carry_orders(const execution::EpochKey& key, std::span<const crypto::PlainOrder> orders);
+  bool carry_orders(const execution::EpochKey& key, std::span<const crypto::PlainBundlePtr> bundles);
   void on_message(protocol::ValidatorIndex sender, lanes::Message message);
   void on_tick(Instant now);
 

@@ -289,7 +289,7 @@ void LeaderService::try_build_payload() {
       return on_payload_(pending.request, std::move(payload));
     }
     // Their batches are here, and wait only for a predecessor, witnesses or a verdict.
-    const Instant carry_time = *cutoff_->time + compute_carry_wait(pending.slot, uncarried_orders.size());
+    const Instant carry_time = *cutoff_->time + compute_carry_wait(pending.slot, crypto::count_slots(uncarried_orders));
     if (may_carry && now < carry_time) {
       pending_ = pending;
       cutoff_->retry_time = std::min(carry_time, now + build_retry_interval);
@@ -359,9 +359,9 @@ void LeaderService::carry_missing_orders(Instant promise_time) {
                                             std::bind_front(&LeaderService::is_carrying_due, this)));
 }
 
-void LeaderService::carry_orders(std::span<const crypto::PlainOrder> orders) {
+void LeaderService::carry_orders(std::span<const crypto::PlainBundlePtr> orders) {
   const execution::EpochKeyPtr key = orders.empty() ? nullptr : keys_.find_key(current_slot_.epoch);
-  if (key && lanes_.carry_orders(*key, orders)) carried_order_count_ += orders.size();
+  if (key && lanes_.carry_orders(*key, orders)) carried_order_count_ += crypto::count_slots(orders);
 }
 
 void LeaderService::on_tick(Instant now, bool is_network_busy) {

@@ -73,7 +73,7 @@ class LeaderService {
   Duration compute_carry_wait(const promises::Slot& slot, size_t order_count) const;
   bool is_carrying_due(const promises::Slot& slot);
   void carry_missing_orders(Instant promise_time);
-  void carry_orders(std::span<const crypto::PlainOrder> orders);
+  void carry_orders(std::span<const crypto::PlainBundlePtr> orders);
 
   ValidatorContext& context_;
   IngressService& ingress_;

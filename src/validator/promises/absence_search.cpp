@@ -32,10 +32,8 @@ Result<> erase_carried_leaves(const FinalHistory& history, Height height, LeafSe
     if (sealed.entries.empty() || !TUVALO_TRY(is_key_in_use(history, *block.block, *verified.batch))) continue;
     const execution::EpochKeyPtr key = history.keys.find_key(Epoch(sealed.key_epoch));
     if (!key) return make_error("the key of epoch {} is missing", sealed.key_epoch);
-    for (const auto& [action, signer, salt, witness_digest] : crypto::open_entries(key->get_secret(), sealed)) {
-      const Hash commitment = crypto::compute_commitment(history.keys.get_chain_id(), salt, signer, action);
-      leaves.erase(get_leaf_prefix(compute_promise_leaf({commitment, witness_digest})));
-    }
+    for (const crypto::OrderFingerprint& fingerprint : key->decrypt_batch(verified.batch->body).list_fingerprints())
+      leaves.erase(get_leaf_prefix(compute_promise_leaf(fingerprint)));
   }
   return {};
 }

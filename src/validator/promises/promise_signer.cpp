@@ -2,16 +2,16 @@
 
 namespace tuvalo::promises {
 
-void PromiseDraft::add_orders(RequesterId requester, std::span<const PromisedOrder> orders) {
+void PromiseDraft::add_orders(RequesterId requester, std::span<const PromisedBundle> orders) {
   if (replies_.empty() || replies_.back().requester != requester) replies_.push_back({requester});
   protocol::Preconfirmation& group = replies_.back().preconfirmation;
   group.indexes.resize(group.indexes.size() + orders.size());
   group.orders.resize(group.indexes.size());
-  for (const PromisedOrder& promised : orders) {
+  for (const PromisedBundle& promised : orders) {
     const auto index = static_cast<uint32_t>(group.proof.leaf_count++);
     group.indexes[index] = index;
-    group.orders[index] = promised.order.fingerprint;
-    replies_.back().actions.push_back(promised.order.signed_action);
+    group.orders[index] = promised.plain->fingerprint;
+    replies_.back().bundles.push_back(promised.plain);
   }
 }
 
@@ -32,7 +32,7 @@ std::vector<PromiseReply> PromiseDraft::sign_promise(const protocol::ChainId& ch
 }
 
 std::shared_ptr<PromiseDraft> PromiseSigner::add_orders(size_t shard_index, RequesterId requester,
-                                                        std::vector<PromisedOrder> orders) {
+                                                        std::vector<PromisedBundle> orders) {
   if (shard_index >= drafts_.size()) drafts_.resize(shard_index + 1);
   std::shared_ptr<PromiseDraft> draft = drafts_[shard_index].lock();
   const bool is_new = !draft;

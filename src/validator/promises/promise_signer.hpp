@@ -18,7 +18,7 @@ using RequesterId = uint64_t;
 struct PromiseReply {
   RequesterId requester = 0;
   protocol::Preconfirmation preconfirmation;
-  std::vector<crypto::SignedAction> actions;
+  std::vector<crypto::PlainBundlePtr> bundles;
 };
 
 // The orders that one signature will cover. It needs nothing from its signer, so any thread may sign it.
@@ -28,7 +28,7 @@ class PromiseDraft {
       : reservation_(std::move(reservation)), number_(number) {}
 
   // Consecutive orders of one requester form a group.
-  void add_orders(RequesterId requester, std::span<const PromisedOrder> orders);
+  void add_orders(RequesterId requester, std::span<const PromisedBundle> orders);
   // Returns one reply per group.
   std::vector<PromiseReply> sign_promise(const protocol::ChainId& chain_id) &&;
 
@@ -47,7 +47,7 @@ class PromiseSigner {
   // Adds `orders`, at least one, to the draft of `shard_index`, and returns that draft if it is new. A draft takes
   // further orders until its pointer is dropped.
   std::shared_ptr<PromiseDraft> add_orders(size_t shard_index, RequesterId requester,
-                                           std::vector<PromisedOrder> orders);
+                                           std::vector<PromisedBundle> orders);
   // Every order added since the last call. The block of the slot must not be built before its builder has them all.
   PromisedOrders take_orders();
 
@@ -55,7 +55,7 @@ class PromiseSigner {
   std::shared_ptr<const Reservation> reservation_;
   uint32_t promise_count_ = 0;
   std::vector<std::weak_ptr<PromiseDraft>> drafts_;
-  std::vector<std::vector<PromisedOrder>> requests_;
+  std::vector<std::vector<PromisedBundle>> requests_;
 };
 
 }  // namespace tuvalo::promises

@@ -18,13 +18,13 @@ constexpr Round last_previous_key_round{previous_key_blocks};
 }  // namespace
 
 // A faulty ingress must not be able to pass off a copy under a key with which it cannot execute.
-std::vector<crypto::OrderEntry> PromiseTracker::open_entries(const Slot& slot, const Batch& batch) const {
+crypto::OpenedBundles PromiseTracker::open_bundles(const Slot& slot, const Batch& batch) const {
   const Epoch key_epoch(batch.body.orders.entries.key_epoch);
   const bool is_key_in_use =
       key_epoch == slot.epoch || (key_epoch + 1 == slot.epoch && slot.round <= last_previous_key_round);
   const execution::EpochKeyPtr key = is_key_in_use ? keys_.find_key(key_epoch) : nullptr;
   if (!key || !execution::uses_key(batch, key_epoch)) return {};
-  return crypto::open_entries(key->get_secret(), batch.body.orders.entries);
+  return crypto::open_bundles(key->get_secret(), batch.body.orders.entries);
 }
 
 void PromiseTracker::on_batch(Instant now, const BatchPtr& batch) {
@@ -32,7 +32,7 @@ void PromiseTracker::on_batch(Instant now, const BatchPtr& batch) {
   const Hash& digest = batch->header.hash;
   if (!batches_.try_emplace(digest, SeenBatch{batch, now, finalized_height_}).second) return;
   arrival_order_.push_back(digest);
-  for (auto& [slot, promises] : slots_) promises.add_batch(digest, open_entries(slot, *batch));
+  for (auto& [slot, promises] : slots_) promises.add_batch(digest, open_bundles(slot, *batch));
 }
 
 void PromiseTracker::on_finalized(Instant now, Height height, std::span<const BatchPtr> batches) {
@@ -54,12 +54,12 @@ void PromiseTracker::on_promised(PromisedOrders promised) {
   if (promised.requests.empty()) return;
   const Instant lookback_time = promised.requests.front().front().arrival_time - match_lookback;
   const auto [entry, is_new] = slots_.try_emplace(promised.slot, credit_returns_);
-  for (std::vector<PromisedOrder>& orders : promised.requests) entry->second.add_promised_orders(std::move(orders));
+  for (std::vector<PromisedBundle>& orders : promised.requests) entry->second.add_promised_orders(std::move(orders));
   if (!is_new) return;
   for (const Hash& digest : std::views::reverse(arrival_order_)) {
     const SeenBatch& seen = batches_.at(digest);
     if (seen.arrival_time < lookback_time) break;
-    if (const BatchPtr batch = seen.batch.lock()) entry->second.add_batch(digest, open_entries(promised.slot, *batch));
+    if (const BatchPtr batch = seen.batch.lock()) entry->second.add_batch(digest, open_bundles(promised.slot, *batch));
   }
 }
 
@@ -78,9 +78,9 @@ std::optional<Instant> PromiseTracker::find_median_missing_time(const Slot& slot
 }
 
 // A promise for a round that has passed is void, and its order still reaches a lane before the slot is forgotten.
-std::vector<crypto::PlainOrder> PromiseTracker::take_missing_orders(const Slot& slot, Instant time,
-                                                                    const std::function<bool(const Slot&)>& is_due) {
-  std::vector<crypto::PlainOrder> orders;
+std::vector<crypto::PlainBundlePtr> PromiseTracker::take_missing_orders(
+    const Slot& slot, Instant time, const std::function<bool(const Slot&)>& is_due) {
+  std::vector<crypto::PlainBundlePtr> orders;
   for (auto entry = slots_.begin(); entry != slots_.end();) {
     const bool is_taken = entry->first <= slot && (!is_due || is_due(entry->first));
     // Further blocks would expire the older orders, or pass them in their streams.
@@ -91,7 +91,7 @@ std::vector<crypto::PlainOrder> PromiseTracker::take_missing_orders(const Slot& 
   return orders;
 }
 
-std::vector<crypto::PlainOrder> PromiseTracker::find_uncarried_orders(
+std::vector<crypto::PlainBundlePtr> PromiseTracker::find_uncarried_orders(
     const Slot& slot, Height height, std::span<const BatchPtr> unfinalized_batches) const {
   const auto promises = slots_.find(slot);
   if (promises == slots_.end()) return {};

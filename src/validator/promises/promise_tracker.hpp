@@ -31,14 +31,14 @@ class PromiseTracker {
   std::optional<Instant> find_median_missing_time(const Slot& slot);
   // The orders promised by `time`, for `slot` or an earlier one, that are in no lane. The caller puts them in its own.
   // Slots that fail `is_due`, and later ones, give only the orders that two final blocks have missed.
-  std::vector<crypto::PlainOrder> take_missing_orders(const Slot& slot, Instant time,
-                                                      const std::function<bool(const Slot&)>& is_due = nullptr);
+  std::vector<crypto::PlainBundlePtr> take_missing_orders(const Slot& slot, Instant time,
+                                                          const std::function<bool(const Slot&)>& is_due = nullptr);
   std::vector<CreditReturn> take_credit_returns() { return std::exchange(credit_returns_, {}); }
 
   // The orders promised for `slot` that a block at `height` would break a promise for. `unfinalized_batches` are in
   // that block or in its ancestors.
-  std::vector<crypto::PlainOrder> find_uncarried_orders(const Slot& slot, protocol::Height height,
-                                                        std::span<const protocol::BatchPtr> unfinalized_batches) const;
+  std::vector<crypto::PlainBundlePtr> find_uncarried_orders(
+      const Slot& slot, protocol::Height height, std::span<const protocol::BatchPtr> unfinalized_batches) const;
   // Whether this validator saw the batch, or any order of it, by `cutoff_time`.
   bool is_timely(const Slot& slot, const protocol::Batch& batch, Instant cutoff_time) const;
   // `parent` is null if its batches are unknown. `batches` are in execution order.
@@ -54,7 +54,7 @@ class PromiseTracker {
     bool is_final = false;
   };
 
-  std::vector<crypto::OrderEntry> open_entries(const Slot& slot, const protocol::Batch& batch) const;
+  crypto::OpenedBundles open_bundles(const Slot& slot, const protocol::Batch& batch) const;
   std::vector<Instant> get_arrival_times(const Slot& slot, const protocol::Batch& batch) const;
 
   execution::KeyRing keys_;

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "promises/entry_tag.hpp"
-#include "protocol/action.hpp"
+#include "protocol/bundle.hpp"
 #include "protocol/promise.hpp"
 #include "util/time.hpp"
 
@@ -21,17 +21,19 @@ inline Slot get_slot(const protocol::Preconfirmation& preconfirmation) {
 // Whose credit a promise takes: the trader's account, or that of the consensus key of an ingress that asks for it.
 using PayerId = protocol::AccountId;
 
-struct PromisedOrder {
-  crypto::PlainOrder order;
+struct PromisedBundle {
+  crypto::PlainBundlePtr plain;
   PayerId payer{};
   Instant arrival_time;
-  EntryTag tag = compute_entry_tag(crypto::make_entry(order));
+  EntryTag tag = compute_entry_tag(crypto::make_entry(*plain), plain->bundle.slots);
+
+  int64_t get_order_count() const { return static_cast<int64_t>(plain->get_slot_count()); }
 };
 
 struct PromisedOrders {
   Slot slot;
-  // One non-empty element per request, oldest first, so that no order is copied under the ingress's lock.
-  std::vector<std::vector<PromisedOrder>> requests;
+  // One non-empty element per request, oldest first, so that no bundle is copied under the ingress's lock.
+  std::vector<std::vector<PromisedBundle>> requests;
 };
 
 // Promised orders that are now in a lane.

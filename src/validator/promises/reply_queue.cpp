@@ -22,7 +22,7 @@ void ReplyQueue::limit_height(const Slot& slot, protocol::Height height) {
   max_heights_.erase(max_heights_.begin());
   std::erase_if(replies_, [this](const PromiseReply& reply) {
     const bool is_obsolete = !max_heights_.contains(get_slot(reply));
-    if (is_obsolete) order_count_ -= reply.actions.size();
+    if (is_obsolete) order_count_ -= crypto::count_slots(reply.bundles);
     return is_obsolete;
   });
 }
@@ -32,20 +32,22 @@ bool ReplyQueue::is_decided(const Slot& slot) const {
   return found != max_heights_.end() && get_required_height(found->second) <= gaps_.get_height();
 }
 
-bool ReplyQueue::can_execute(const Slot& slot, const crypto::SignedAction& action) const {
-  return protocol::decode_expiry(action.action).height >= max_heights_.at(slot) && !gaps_.is_overtaken(action);
+bool ReplyQueue::can_execute(const Slot& slot, const crypto::SignedBundle& bundle) const {
+  return protocol::decode_bundle_header(bundle.header).expiry.height >= max_heights_.at(slot) &&
+         !gaps_.is_overtaken(bundle);
 }
 
 bool ReplyQueue::can_keep(const PromiseReply& reply) const {
-  return std::ranges::all_of(reply.actions, std::bind_front(&ReplyQueue::can_execute, this, get_slot(reply)));
+  return std::ranges::all_of(reply.bundles,
+                             [&](const auto& plain) { return can_execute(get_slot(reply), plain->bundle); });
 }
 
 void ReplyQueue::add_reply(PromiseReply reply) {
-  order_count_ += reply.actions.size();
+  order_count_ += crypto::count_slots(reply.bundles);
   const auto position = std::ranges::upper_bound(replies_, get_slot(reply), {}, get_slot);
   replies_.insert(position, std::move(reply));
   for (; order_count_ > max_queued_reply_order_count; replies_.pop_front())
-    order_count_ -= replies_.front().actions.size();
+    order_count_ -= crypto::count_slots(replies_.front().bundles);
 }
 
 std::vector<PromiseReply> ReplyQueue::take_replies(size_t max_count) {
@@ -55,7 +57,7 @@ std::vector<PromiseReply> ReplyQueue::take_replies(size_t max_count) {
     const auto [begin, end] = std::ranges::equal_range(replies_, entry->first, {}, get_slot);
     auto reply = end;
     while (reply != begin && taken.size() < max_count) {
-      order_count_ -= (--reply)->actions.size();
+      order_count_ -= crypto::count_slots((--reply)->bundles);
       if (can_keep(*reply)) taken.push_back(std::move(*reply));
     }
     replies_.erase(reply, end);

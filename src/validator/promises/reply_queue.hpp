@@ -23,8 +23,8 @@ class ReplyQueue {
 
   // The leader proposes no block of `slot` above `height`. Call it before the slot's first reply is added.
   void limit_height(const Slot& slot, protocol::Height height);
-  // Whether `action` would execute in the block of `slot`, as far as is known. Requires a height for `slot`.
-  bool can_execute(const Slot& slot, const crypto::SignedAction& action) const;
+  // Whether all of `bundle` would execute in the block of `slot`, as far as is known. Requires a height for `slot`.
+  bool can_execute(const Slot& slot, const crypto::SignedBundle& bundle) const;
   bool is_sendable(const PromiseReply& reply) const { return is_decided(get_slot(reply)) && can_keep(reply); }
   void add_reply(PromiseReply reply);
   // Returns at most `max_count` sendable replies, newest first.

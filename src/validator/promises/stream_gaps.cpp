@@ -8,11 +8,16 @@ using namespace protocol;
 
 namespace {
 
-// Returns nothing for an action that is in no stream.
-std::optional<AccountAction> decode_stream_action(const crypto::ActionBytes& bytes) {
-  const std::optional<Action> action = decode_action(bytes);
-  const auto* body = action ? std::get_if<AccountAction>(&action->body) : nullptr;
-  return body != nullptr && body->stream.sequence != 0 ? std::optional(*body) : std::nullopt;
+// Of the first action that waits for its predecessors, which a named cancel does not.
+std::optional<uint64_t> find_first_ordered_sequence(const crypto::BundleView& bundle) {
+  thread_local std::vector<BundledAction> actions;
+  if (!decode_bundle(bundle, actions)) return std::nullopt;
+  for (const BundledAction& bundled : actions) {
+    const auto* body = std::get_if<AccountAction>(&bundled.action.body);
+    if (body != nullptr && body->stream.sequence != 0 && !is_named_cancel(body->operation))
+      return body->stream.sequence;
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -28,13 +33,14 @@ void GapTable::erase_before(Height height) {
   erase_if(streams_, [](const auto& entry) { return entry.second.empty(); });
 }
 
-bool GapTable::contains(const crypto::SignedAction& action) const {
-  const auto streams = streams_.find(action.signer);
+bool GapTable::contains(const crypto::SignedBundle& bundle) const {
+  const auto streams = streams_.find(bundle.signer);
   if (streams == streams_.end()) return false;
-  const std::optional<AccountAction> body = decode_stream_action(action.action);
-  if (!body || is_named_cancel(body->operation)) return false;
-  const auto gap = streams->second.find({body->stream.id, body->account});
-  return gap != streams->second.end() && body->stream.sequence < gap->second.end_sequence;
+  const BundleHeader header = decode_bundle_header(bundle.header);
+  const auto gap = streams->second.find({header.stream_id, header.account});
+  if (gap == streams->second.end() || header.first_sequence >= gap->second.end_sequence) return false;
+  const std::optional<uint64_t> sequence = find_first_ordered_sequence(bundle.get_view());
+  return sequence && *sequence < gap->second.end_sequence;
 }
 
 GapTablePtr find_possible_gaps(std::span<const VerifiedBatch> batches, const execution::KeyRing& keys) {
@@ -44,11 +50,14 @@ GapTablePtr find_possible_gaps(std::span<const VerifiedBatch> batches, const exe
     if (batch->body.get_order_count() == 0 || !execution::uses_key(*batch, key_epoch)) continue;
     const execution::EpochKeyPtr key = keys.find_key(key_epoch);
     if (!key) return nullptr;
-    for (const crypto::OrderEntry& entry : crypto::open_entries(key->get_secret(), batch->body.orders.entries)) {
-      const std::optional<AccountAction> body = decode_stream_action(entry.action);
+    const crypto::OpenedBundles opened = crypto::open_bundles(key->get_secret(), batch->body.orders.entries);
+    for (const crypto::OpenedBundle& bundle : opened.bundles) {
       // A named cancel skips only what its client has given up.
-      if (body && !is_named_cancel(body->operation))
-        gaps->add_gap({body->account, entry.signer, body->stream.id, body->stream.sequence});
+      const std::optional<uint64_t> sequence = find_first_ordered_sequence(opened.get_view(bundle));
+      if (!sequence) continue;
+      // No gap opens inside a bundle, and a second copy of it must not count as overtaken by the first.
+      const BundleHeader header = decode_bundle_header(bundle.entry.header);
+      gaps->add_gap({header.account, bundle.entry.signer, header.stream_id, *sequence});
     }
   }
   return gaps;
@@ -84,9 +93,9 @@ void StreamGaps::update_covered_height() {
   while (unexecuted_gaps_.contains(covered_height_ + 1)) ++covered_height_;
 }
 
-bool StreamGaps::is_overtaken(const crypto::SignedAction& action) const {
-  return executed_gaps_.contains(action) ||
-         std::ranges::any_of(unexecuted_gaps_, [&](const auto& entry) { return entry.second->contains(action); });
+bool StreamGaps::is_overtaken(const crypto::SignedBundle& bundle) const {
+  return executed_gaps_.contains(bundle) ||
+         std::ranges::any_of(unexecuted_gaps_, [&](const auto& entry) { return entry.second->contains(bundle); });
 }
 
 }  // namespace tuvalo::promises

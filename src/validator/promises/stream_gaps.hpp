@@ -8,6 +8,7 @@
 #include "block_io/key_ring.hpp"
 #include "block_io/stream_gap.hpp"
 #include "protocol/block.hpp"
+#include "protocol/bundle.hpp"
 
 namespace tuvalo::promises {
 
@@ -17,7 +18,8 @@ class GapTable {
   void add_gap(const execution::StreamGap& gap, protocol::Height height = {});
   // Erases the streams whose last gap was added below `height`.
   void erase_before(protocol::Height height);
-  bool contains(const crypto::SignedAction& action) const;
+  // Whether a gap holds one of its actions.
+  bool contains(const crypto::SignedBundle& bundle) const;
 
  private:
   struct Gap {
@@ -45,7 +47,7 @@ class StreamGaps {
 
   // Every block up to it is covered.
   protocol::Height get_height() const { return covered_height_; }
-  bool is_overtaken(const crypto::SignedAction& action) const;
+  bool is_overtaken(const crypto::SignedBundle& bundle) const;
 
  private:
   void add_gaps(protocol::Height height, std::span<const execution::StreamGap> gaps);
