@@ -21,7 +21,7 @@ void ActionStream::assign_position(protocol::AccountAction& action, protocol::Ex
 }
 
 bool ActionStream::record_submission(uint64_t sequence) {
-  if (sequence <= submitted_sequence_ || sequence > last_sequence_) return false;
+  if (!can_submit(sequence, 1)) return false;
   while (++submitted_sequence_ < sequence) stop_waiting_for(submitted_sequence_);
   return true;
 }

@@ -16,7 +16,11 @@ class ActionStream {
   protocol::StreamPosition take_position(bool requires_predecessor);
   // As Client::assign_stream_position().
   void assign_position(protocol::AccountAction& action, protocol::Expiry& expiry, bool requires_predecessor);
-  // Returns false unless `sequence` was taken and is above every one submitted so far.
+  // Whether these sequences were taken, and are above every one submitted so far.
+  bool can_submit(uint64_t first_sequence, size_t count) const {
+    return first_sequence > submitted_sequence_ && first_sequence + count - 1 <= last_sequence_;
+  }
+  // Returns false unless can_submit(sequence, 1).
   bool record_submission(uint64_t sequence);
 
   // For an action that was refused, dropped or never submitted. Later actions go on waiting for it while they wait for

@@ -12,8 +12,15 @@ namespace tuvalo::client {
 
 // `not_ready`: the state is still ClientState::connecting.
 TUVALO_NAMED_ENUM(SubmitError, not_ready, unknown_account, invalid_expiry, wrong_signer, duplicate_order,
-                  too_many_pending_orders, stream_position_out_of_order, unsupported_protocol_version)
+                  too_many_pending_orders, stream_position_out_of_order, unsupported_protocol_version, invalid_bundle_size)
 using SubmitResult = Result<protocol::OrderId, SubmitError>;
+using BatchResult = Result<std::vector<protocol::OrderId>, SubmitError>;
+
+// To sign it, set `bundle.signature` to the key's signature of the first id.
+struct UnsignedBundle {
+  crypto::SignedBundle bundle;
+  std::vector<protocol::OrderId> ids;  // One for each action.
+};
 
 // The references must outlive the client.
 struct Environment {
@@ -32,16 +39,31 @@ class Client {
   // by its key.
   [[nodiscard]] virtual Result<protocol::AccountId> add_account(AccountOptions options) = 0;
 
-  // Signs and sends. Orders submitted in one task leave together; between connections they wait.
+  // These three sign and send, in the order of the calls. Between connections the orders wait.
+  // The account's actions that are queued when the next packet is due share a bundle, which is far cheaper than a
+  // signature for each. An order's id depends on its whole bundle, so the listener's calls are the first to have it.
+  [[nodiscard]] virtual Result<void, SubmitError> enqueue(const protocol::AccountId& account,
+                                                          const protocol::AccountOperation& operation,
+                                                          const SubmitOptions& options = {}) = 0;
+  // One bundle of 1 to 128 slots. A trading action nearly always takes one slot. Returns each action's id.
+  [[nodiscard]] virtual BatchResult submit_batch(const protocol::AccountId& account,
+                                                 std::span<const protocol::AccountOperation> operations,
+                                                 const BatchOptions& options = {}) = 0;
+  // A bundle of one action.
   [[nodiscard]] virtual SubmitResult submit(const protocol::AccountId& account,
                                             const protocol::AccountOperation& operation,
                                             const SubmitOptions& options = {}) = 0;
   // Registers the account of `keys`, which must have been added with its account key.
   [[nodiscard]] virtual SubmitResult register_account(const crypto::TraderKeys& keys,
                                                       const SubmitOptions& options = {}) = 0;
-  // For an action that the program signed itself with crypto::sign_action(), and has never sent before.
-  [[nodiscard]] virtual SubmitResult submit_signed(const protocol::AccountId& account,
-                                                   const crypto::SignedAction& action, uint64_t tag = 0) = 0;
+  // For a program that signs for itself. Gives stream positions and an expiry to as many of the first `actions` as
+  // enqueue() would put in one bundle. Sign the result and pass it to submit_signed(). Their tags are unused.
+  [[nodiscard]] virtual Result<UnsignedBundle, SubmitError> prepare_bundle(const protocol::AccountId& account,
+                                                                           std::span<const QueuedAction> actions) = 0;
+  // For a bundle that the program signed itself, and has never sent before. Each action's tag is `first_tag` plus its
+  // index. Returns the id of the first.
+  [[nodiscard]] virtual SubmitResult submit_signed(const protocol::AccountId& account, crypto::SignedBundle bundle,
+                                                   uint64_t first_tag = 0) = 0;
   // The account's next AccountAction::stream, for submit_signed(). Submit the actions in the order of their positions.
   // A position that is never submitted delays the next action by up to protocol::max_stream_wait_blocks. Returns
   // nothing if the account was not added.

@@ -68,7 +68,7 @@ struct TestClient final : Listener {
     return chain.loop.run_until([&] { return client->get_unresolved_count() == 0; }, 60s);
   }
 
-  void on_signed(const OrderRef& order, const crypto::SignedAction& action) override {
+  void on_signed(const OrderRef& order, const SignedAction& action) override {
     signed_actions.push_back({action, order.tag});
   }
   void on_preconfirmed(const OrderRef& order, const PreconfirmedPtr& evidence) override {

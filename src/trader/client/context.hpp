@@ -18,6 +18,10 @@ struct Account {
   std::optional<UpdateStream> stream;  // Empty until the client has a height.
   std::optional<bool> is_authorized;   // The last answer of the client's validator.
   ActionStream actions;
+  std::vector<QueuedAction> queued_actions;  // From Client::enqueue(), and in no bundle yet.
+  // The latest refusals for any kind of load, and for the account's own quota.
+  Instant load_refusal_time = Instant::min();
+  Instant quota_refusal_time = Instant::min();
   std::optional<protocol::Signature> login_signature;  // Of its delegation to Context::connection_key.
   bool is_renewing_login = false;    // Its validator has ended its login, and has not accepted a new one.
   uint64_t login_primary_count = 0;  // Session::primary_count_ when the primary answered its login; 0 after a logout.

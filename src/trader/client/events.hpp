@@ -13,7 +13,21 @@ struct OrderRef {
   uint64_t tag = 0;  // The program's own value, from SubmitOptions.
 };
 
-// A leader's signed promise, for one or more orders. Keep the pointer, or encode `message`, as evidence.
+// One action of a signed bundle. Its encoding holds the whole bundle.
+struct SignedAction {
+  std::shared_ptr<const crypto::SignedBundle> bundle;
+  uint8_t index = 0;  // Among the bundle's actions.
+  TUVALO_FIELDS(bundle, index)
+
+  // Returns nothing if the bundle is malformed.
+  std::optional<protocol::Action> decode() const {
+    std::vector<protocol::BundledAction> actions;
+    if (!protocol::decode_bundle(bundle->get_view(), actions) || index >= actions.size()) return std::nullopt;
+    return actions[index].action;
+  }
+};
+
+// A leader's signed promise, for one or more bundles. Keep the pointer, or encode `message`, as evidence.
 struct Preconfirmed {
   protocol::ValidatorIndex leader = 0;
   protocol::Preconfirmation message;
@@ -48,15 +62,15 @@ class Listener {
  public:
   virtual ~Listener() = default;
 
-  // Before the order first leaves. Store `action` to resume the order after a restart.
-  virtual void on_signed(const OrderRef& /*order*/, const crypto::SignedAction& /*action*/) {}
+  // Before the order's bundle first leaves. Store `action` to resume the order after a restart.
+  virtual void on_signed(const OrderRef& /*order*/, const SignedAction& /*action*/) {}
   // At most once, at the first verified promise. It promises inclusion, not priority or a fill. An order can be saved
   // without it.
   virtual void on_preconfirmed(const OrderRef& /*order*/, const PreconfirmedPtr& /*preconfirmed*/) {}
   // At most once, after on_preconfirmed(): no leader before that of `promise` still takes orders, so the order's
   // priority is fixed. A pre-confirmed order that is saved gets it before on_update() and on_saved().
   virtual void on_sequenced(const OrderRef& /*order*/, const PreconfirmedPtr& /*promise*/) {}
-  // At most once, and never after on_preconfirmed(). The order is not sent again. This is one validator's word, and
+  // At most once, and never after on_preconfirmed(). Its whole bundle is refused, and is not sent again. This is one validator's word, and
   // the order may still execute: wait for one of the three calls below before replacing it.
   virtual void on_refused(const OrderRef& /*order*/, protocol::AdmissionRefusal /*reason*/) {}
 

@@ -7,10 +7,10 @@ bool HeldPromises::must_hold(protocol::ValidatorIndex sender, const Preconfirmed
   return found == open_rounds_.end() || !found->second.has_reached(promise.message.promise.promise);
 }
 
-std::vector<std::pair<OrderNumber, PreconfirmedPtr>> HeldPromises::release_promises(protocol::ValidatorIndex sender,
+std::vector<std::pair<BundleNumber, PreconfirmedPtr>> HeldPromises::release_promises(protocol::ValidatorIndex sender,
                                                                                     const protocol::OpenRound& round) {
   open_rounds_[sender] = round;
-  std::vector<std::pair<OrderNumber, PreconfirmedPtr>> released;
+  std::vector<std::pair<BundleNumber, PreconfirmedPtr>> released;
   for (const auto& [key, promise] : promises_) {
     const bool is_released = !released.empty() && released.back().first == key.first;
     if (!is_released && !must_hold(key.second, *promise)) released.emplace_back(key.first, promise);
@@ -19,7 +19,7 @@ std::vector<std::pair<OrderNumber, PreconfirmedPtr>> HeldPromises::release_promi
   return released;
 }
 
-PreconfirmedPtr HeldPromises::take_promise(OrderNumber number) {
+PreconfirmedPtr HeldPromises::take_promise(BundleNumber number) {
   PreconfirmedPtr promise;
   for (auto entry = promises_.lower_bound({number, 0}); entry != promises_.end() && entry->first.first == number;
        entry = promises_.erase(entry)) {

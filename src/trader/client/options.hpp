@@ -2,6 +2,7 @@
 #pragma once
 
 #include "client/chain_verifier.hpp"
+#include "client/events.hpp"
 #include "client/validator_activity.hpp"
 #include "net/address.hpp"
 #include "protocol/limits.hpp"
@@ -41,7 +42,9 @@ struct ClientOptions {
   Timeouts timeouts;
   // Counted from the oldest unresolved order.
   size_t max_pending_order_count = 500'000;
-  // If set, orders and logins are signed there instead of on the loop. It must outlive the client.
+  // The most actions that Client::enqueue() puts in one bundle, from 1 to 128. With 1 each order has its own signature.
+  size_t max_bundle_size = crypto::max_bundle_slot_count;
+  // If set, bundles and logins are signed there instead of on the loop. It must outlive the client.
   WorkerPool* signing_pool = nullptr;
   // For a process with many clients per validator: it removes most status requests. Null by default, because a client
   // then notices the failure of its own connection alone only after up to 10 s. See
@@ -60,10 +63,17 @@ struct ClientOptions {
 };
 
 struct ResumedAction {
-  crypto::SignedAction action;
+  SignedAction action;
   uint64_t tag = 0;
   // It is awaited but not sent again. Set it if Listener::on_refused() came for it, or if an earlier key signed it.
   bool is_refused = false;
+};
+
+// An action that cannot be sent again, such as one that release 0.5.0 or an earlier one signed.
+struct AwaitedAction {
+  protocol::OrderId id{};
+  protocol::Height expiry_height;
+  uint64_t tag = 0;
 };
 
 struct AccountOptions {
@@ -76,7 +86,10 @@ struct AccountOptions {
   std::optional<protocol::Height> resume_after{};
   // From Listener::on_signed() before a restart, in their order, without those resolved up to `resume_after`. Each
   // gets its true outcome and executes at most once. New actions leave once these are resolved or have expired.
+  // An action is sent again with its whole bundle.
   std::vector<ResumedAction> unresolved_actions{};
+  // These get their true outcomes too, and precede `unresolved_actions`.
+  std::vector<AwaitedAction> awaited_actions{};
 };
 
 struct SubmitOptions {
@@ -86,6 +99,20 @@ struct SubmitOptions {
   uint64_t expiry_blocks = protocol::default_expiry_blocks;
   // The chain refuses the action as `predecessor_failed` unless this client's previous one for the account took effect.
   bool requires_predecessor = false;
+};
+
+struct QueuedAction {
+  protocol::AccountOperation operation;
+  SubmitOptions options{};
+};
+
+struct BatchOptions {
+  uint64_t first_tag = 0;  // Each action's tag is this plus its index.
+  uint64_t expiry_blocks = protocol::default_expiry_blocks;
+  bool requires_predecessor = false;  // Of the first action.
+  // The batch is CancelOrders followed by post-only limit orders without triggers. The cancels always stand, and the orders
+  // are placed only if every action succeeds.
+  bool is_atomic = false;
 };
 
 }  // namespace tuvalo::client

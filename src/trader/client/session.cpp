@@ -38,6 +38,10 @@ Result<std::shared_ptr<Client>> start_client(ClientOptions options, Environment 
   }
   if (options.update_check_interval.value_or(1ms) <= Duration::zero())
     return make_error("ClientOptions::update_check_interval is not positive");
+  if (!crypto::is_valid_slot_count(options.max_bundle_size)) {
+    return make_error("ClientOptions::max_bundle_size is {}, expected 1 to {}", options.max_bundle_size,
+                      crypto::max_bundle_slot_count);
+  }
   if (options.shared_activity) {
     options.timeouts.idle_probe_delay = options.shared_activity->stagger_delay(options.timeouts.idle_probe_delay);
   }
@@ -103,7 +107,9 @@ void Session::poll() {
   }
   refusal_search_.poll(monitor_.get_connect_timeout());
   if (std::exchange(is_review_due_, false) || refusal_search_.has_finished_keys()) review_orders();
-  sign_orders();
+  orders_.erase_resolved_bundles();
+  bundle_queued_actions();
+  sign_bundles();
   send_orders();
   if (Link* primary = connector_.get_primary()) {
     primary->set_schedule_subscription(leader_links_.is_enabled());
@@ -162,7 +168,7 @@ void Session::watch_primary() {
 // False until the monitor's deadline, so a busy client learns of each block from its own updates.
 bool Session::can_skip_probe(Instant now) {
   if (reader_.is_busy() || !monitor_.has_replied_since(now - max_idle_probe_interval)) return false;
-  const Order* oldest = orders_.find(orders_.get_begin());
+  const Bundle* oldest = orders_.find_bundle(orders_.get_begin());
   if (oldest != nullptr && oldest->has_left && now - oldest->send_time >= max_unprobed_order_age) return false;
   return now >= monitor_.get_next_deadline(get_demand());
 }

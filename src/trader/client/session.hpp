@@ -1,7 +1,9 @@
 // Binds the client's state machines to a loop. Private to this library: session.cpp holds timers and the connection,
-// session_submit.cpp submission and signing, session_send.cpp the way to the wire, and session_receive.cpp the replies.
+// session_submit.cpp submission and bundling, session_sign.cpp signing and bundles that are signed already,
+// session_send.cpp the way to the wire, and session_receive.cpp the replies.
 #pragma once
 
+#include "client/bundling.hpp"
 #include "client/connection_monitor.hpp"
 #include "client/held_promises.hpp"
 #include "client/reader.hpp"
@@ -11,10 +13,13 @@
 
 namespace tuvalo::client {
 
+// This many orders leave without waiting for the packet interval.
+inline constexpr size_t full_packet_order_count = 128;
+
 struct OrderPacket {
-  std::vector<std::pair<crypto::SignedAction, crypto::Proof>> orders;
+  std::vector<std::shared_ptr<const crypto::ProvenBundle>> bundles;
   std::vector<AccountIndex> accounts;  // With repeats.
-  net::SharedFrame request_frame;      // It replaces `orders` at the first request, and all leaders share it.
+  net::SharedFrame request_frame;      // It replaces `bundles` at the first request, and all leaders share it.
 };
 
 class Session final : public Client,
@@ -26,11 +31,17 @@ class Session final : public Client,
   void start();
 
   Result<protocol::AccountId> add_account(AccountOptions options) override;
+  Result<void, SubmitError> enqueue(const protocol::AccountId& account, const protocol::AccountOperation& operation,
+                                    const SubmitOptions& options) override;
+  BatchResult submit_batch(const protocol::AccountId& account, std::span<const protocol::AccountOperation> operations,
+                           const BatchOptions& options) override;
   SubmitResult submit(const protocol::AccountId& account, const protocol::AccountOperation& operation,
                       const SubmitOptions& options) override;
   SubmitResult register_account(const crypto::TraderKeys& keys, const SubmitOptions& options) override;
-  SubmitResult submit_signed(const protocol::AccountId& account, const crypto::SignedAction& action,
-                             uint64_t tag) override;
+  Result<UnsignedBundle, SubmitError> prepare_bundle(const protocol::AccountId& account,
+                                                     std::span<const QueuedAction> actions) override;
+  SubmitResult submit_signed(const protocol::AccountId& account, crypto::SignedBundle bundle,
+                             uint64_t first_tag) override;
   bool assign_stream_position(protocol::AccountAction& action, protocol::Expiry& expiry,
                               bool requires_predecessor) override;
   std::optional<protocol::StreamPosition> take_stream_position(const protocol::AccountId& account,
@@ -44,7 +55,7 @@ class Session final : public Client,
   void read_markets(std::function<void(Result<protocol::MarketsSnapshot>)> on_read) override;
   ClientStatus get_status() const override;
   bool is_direct_path_ready() const override { return uses_direct_path() && leader_links_.is_settled(); }
-  size_t get_unresolved_count() const override { return orders_.get_unresolved_count(); }
+  size_t get_unresolved_count() const override { return orders_.get_unresolved_count() + queued_count_; }
   bool is_fetching_updates(const protocol::AccountId& account) const override;
   std::optional<protocol::Height> get_delivered_height(const protocol::AccountId& account) const override;
 
@@ -68,21 +79,34 @@ class Session final : public Client,
   void report_status();
   void poll_synchronizer();
 
-  SubmitResult submit_body(const protocol::AccountId& account, protocol::ActionBody body, const SubmitOptions& options);
-  // `decoded` is the content of `action`; without it the action is malformed.
-  Order make_order(AccountIndex account, const crypto::SignedAction& action,
-                   const std::optional<protocol::Action>& decoded, uint64_t tag) const;
-  std::optional<SubmitError> check_signed_order(const Order& order) const;
-  SubmitResult add_order(const Order& order);
-  SubmitResult reject_order(const Order& order, SubmitError error);
-  void sign_orders();
-  void set_signature(OrderNumber number, const protocol::Signature& signature);
+  // Whether the account may submit `order_count` more orders.
+  Result<AccountIndex, SubmitError> check_submission(const protocol::AccountId& account, uint64_t expiry_blocks,
+                                                     size_t order_count) const;
+  std::optional<SubmitError> check_capacity(size_t order_count) const;
+  BundlingRules get_bundling_rules(const Account& account) const;
+  protocol::Expiry estimate_send_expiry(uint64_t expiry_blocks) const;
+  // Takes the stream positions. The result has no signature.
+  crypto::SignedBundle encode_actions(AccountIndex account, std::span<const QueuedAction> actions, bool is_atomic);
+  // Sets the salt and the signer.
+  Bundle make_unsigned_bundle(AccountIndex account, crypto::SignedBundle contents);
+  // A malformed bundle has one order.
+  Bundle make_bundle(AccountIndex account, crypto::SignedBundle contents, uint64_t first_tag = 0) const;
+  Bundle& add_unsigned_bundle(AccountIndex account, crypto::SignedBundle contents);
+  Bundle& add_actions(AccountIndex account, std::span<const QueuedAction> actions, bool is_atomic = false);
+  void bundle_account_actions(AccountIndex account);
+  void bundle_queued_actions();
+
+  Result<std::vector<Bundle>> restore_bundles(AccountIndex account, const AccountOptions& options) const;
+  std::optional<SubmitError> check_signed_bundle(const Bundle& bundle);
+  void sign_bundles();
+  void set_signature(BundleNumber number, const protocol::Signature& signature);
 
   bool uses_direct_path() const;
   // Null unless a request to `validator` can leave now.
   Link* find_leader_link(protocol::ValidatorIndex validator) const;
   void send_orders();
-  void seal_new_orders(OrderPacket& packet, std::vector<crypto::Envelope>& envelopes);
+  // Returns the number of slots, each of which counts as an order.
+  size_t seal_new_bundles(OrderPacket& packet, std::vector<crypto::Envelope>& envelopes);
   void request_promises(OrderPacket& new_orders, uint64_t first_new_number);
   void repeat_request(Link& link, const protocol::PromiseRouter::Request& request);
   [[nodiscard]] Result<> prepare_sealer(protocol::Epoch epoch);
@@ -97,7 +121,7 @@ class Session final : public Client,
   void schedule_login_retry(AccountIndex account);
   Result<> handle(Link& link, protocol::Preconfirmation& message);
   Result<> handle(Link& link, const protocol::OpenRound& round);
-  void report_sequenced(Order& order, const PreconfirmedPtr& promise);
+  void report_sequenced(Bundle& bundle, const PreconfirmedPtr& promise);
   Result<> handle(Link& link, const protocol::Refusals& refusals);
   Result<> handle(Link& link, const protocol::ProvenUpdates& updates);
   Result<> handle(Link& link, const protocol::UpdatesReply& reply);
@@ -110,9 +134,19 @@ class Session final : public Client,
                        const protocol::AccountUpdate& update);
   void deliver_kept_updates(AccountIndex account);
   void review_orders();
-  void drop_order(Order& order);
-  OrderRef make_ref(const Order& order) const { return {context_.accounts[order.account].id, order.id, order.tag}; }
-  OrderRef resolve(Order& order);
+  // With `is_skipped_only`, those that a later outcome of their stream has passed.
+  void drop_orders(Bundle& bundle, bool is_skipped_only);
+  void report_unknown(Bundle& bundle, UnknownCause cause);
+  void resolve_order(Bundle& bundle, size_t order_index);
+  OrderRef make_ref(const Bundle& bundle, size_t order_index) const {
+    return {context_.accounts[bundle.account].id, bundle.orders[order_index].id, bundle.orders[order_index].tag};
+  }
+  // Calls `visit(order_index, order_ref)`.
+  void visit_unresolved_orders(const Bundle& bundle, const auto& visit) const {
+    for (size_t index = 0; index < bundle.orders.size(); ++index) {
+      if (!bundle.orders[index].is_resolved) visit(index, make_ref(bundle, index));
+    }
+  }
 
   Context context_;
   ConnectionMonitor monitor_;
@@ -147,11 +181,14 @@ class Session final : public Client,
 
   ValidatorActivity* primary_activity_ = nullptr;  // Null without ClientOptions::shared_activity.
 
-  OrderNumber first_unsigned_ = 0;
+  std::vector<AccountIndex> queued_accounts_;  // Includes each account that has queued actions.
+  size_t queued_count_ = 0;
+  BundleNumber first_unsigned_ = 0;
   Instant next_signing_time_;
   Duration block_interval_{};
   Duration min_round_trip_{};  // To the latest primary.
   std::optional<crypto::EnvelopeSealer> sealer_;
+  std::optional<crypto::Prover> prover_;  // Present with `sealer_`.
   protocol::Height sealer_start_height_;
 
   std::deque<std::pair<Instant, AccountIndex>> login_retries_;

@@ -13,6 +13,22 @@ constexpr uint64_t reseal_after_blocks = protocol::previous_key_blocks - 12;
 constexpr Duration age_sample_interval = 1s;
 constexpr Duration shared_age_sample_interval = 15s;
 
+namespace {
+
+bool is_skipped(const Bundle& bundle, size_t order_index, const ActionStream& stream) {
+  const Order& order = bundle.orders[order_index];
+  return !order.is_resolved && !order.is_named_cancel && stream.is_skipped(bundle.get_sequence(order_index));
+}
+
+size_t count_skipped_orders(const Bundle& bundle, const ActionStream& stream) {
+  if (!stream.is_skipped(bundle.first_sequence)) return 0;
+  size_t count = 0;
+  for (size_t index = 0; index < bundle.orders.size(); ++index) count += is_skipped(bundle, index, stream);
+  return count;
+}
+
+}  // namespace
+
 Result<> Session::on_message(Link& link, protocol::ValidatorMessage& message) {
   request_poll();
   if (&link == connector_.get_primary()) {
@@ -67,7 +83,7 @@ Result<> Session::handle(Link& link, const protocol::Status& status) {
     context_.head.classify_status(get_age(status), context_.options.timeouts.stall, status_time_);
   if (status.certificate && is_known_epoch(status.certificate->header.epoch))
     share_head(link, status.certificate->header);
-  if (std::exchange(is_primary_new_, false)) orders_.resend_old_orders(!resend_height_);
+  if (std::exchange(is_primary_new_, false)) orders_.resend_old_bundles(!resend_height_);
   TUVALO_TRY(prepare_sealer(link.get_epoch()));
   if (state_ == ClientState::connecting && sealer_) state_ = ClientState::live;
   return {};
@@ -139,18 +155,18 @@ Result<> Session::handle(Link& link, protocol::Preconfirmation& message) {
   if (!link.get_validator() || !is_known_epoch(epoch)) return {};
   router_.on_promised(*link.get_validator());
   // A promise of another witness is worthless, because that copy may be invalid.
-  const auto find_awaited_order = [this](const crypto::OrderFingerprint& promised) {
-    Order* order = orders_.find(promised.commitment);
-    const bool is_awaited = order != nullptr && !order->is_sequenced && !order->is_refused;
-    return is_awaited && order->witness_digest == promised.witness_digest ? order : nullptr;
+  const auto find_awaited_bundle = [this](const crypto::OrderFingerprint& promised) {
+    Bundle* bundle = orders_.find_bundle(promised.commitment);
+    const bool is_awaited = bundle != nullptr && !bundle->is_sequenced && !bundle->is_refused;
+    return is_awaited && bundle->witness_digest == promised.witness_digest ? bundle : nullptr;
   };
-  if (std::ranges::none_of(message.orders, find_awaited_order)) return {};
+  if (std::ranges::none_of(message.orders, find_awaited_bundle)) return {};
   const auto first_unanswered = std::ranges::find_if(message.orders, [&](const crypto::OrderFingerprint& promised) {
-    const Order* order = find_awaited_order(promised);
-    return order != nullptr && !order->is_preconfirmed;
+    const Bundle* bundle = find_awaited_bundle(promised);
+    return bundle != nullptr && !bundle->is_preconfirmed;
   });
   if (first_unanswered != message.orders.end() && uses_direct_path()) {
-    const Duration latency = context_.get_now() - find_awaited_order(*first_unanswered)->send_time;
+    const Duration latency = context_.get_now() - find_awaited_bundle(*first_unanswered)->send_time;
     router_.add_latency_sample(latency);
     monitor_.add_latency_sample(latency, context_.get_now());
   }
@@ -160,19 +176,21 @@ Result<> Session::handle(Link& link, protocol::Preconfirmation& message) {
   const protocol::ValidatorIndex leader = TUVALO_TRY(context_.get_verifier().verify_preconfirmation(message));
   const auto preconfirmed = std::make_shared<const Preconfirmed>(Preconfirmed{leader, std::move(message)});
   const bool must_hold = held_promises_.must_hold(*link.get_validator(), *preconfirmed);
+  monitor_.on_preconfirmation(context_.get_now());
   for (const crypto::OrderFingerprint& promised : preconfirmed->message.orders) {
-    Order* order = find_awaited_order(promised);
-    if (order == nullptr) continue;
-    monitor_.on_preconfirmation(context_.get_now());
-    const bool has_held_promise = std::exchange(order->is_preconfirmed, true);
-    const OrderNumber number = orders_.get_number(*order);
-    if (!has_held_promise) context_.get_listener().on_preconfirmed(make_ref(*order), preconfirmed);
-    if (must_hold) {
-      held_promises_.add_promise(number, *link.get_validator(), preconfirmed);
-      continue;
+    Bundle* bundle = find_awaited_bundle(promised);
+    if (bundle == nullptr) continue;
+    if (!std::exchange(bundle->is_preconfirmed, true)) {
+      visit_unresolved_orders(*bundle, [&](size_t /*index*/, const OrderRef& order) {
+        context_.get_listener().on_preconfirmed(order, preconfirmed);
+      });
     }
-    if (has_held_promise) held_promises_.take_promise(number);
-    report_sequenced(*orders_.find(number), preconfirmed);
+    if (must_hold && !bundle->has_outcome) {
+      held_promises_.add_promise(bundle->number, *link.get_validator(), preconfirmed);
+    } else {
+      held_promises_.take_promise(bundle->number);
+      report_sequenced(*bundle, preconfirmed);
+    }
   }
   return {};
 }
@@ -180,23 +198,33 @@ Result<> Session::handle(Link& link, protocol::Preconfirmation& message) {
 Result<> Session::handle(Link& link, const protocol::OpenRound& round) {
   if (!link.get_validator()) return {};
   for (const auto& [number, promise] : held_promises_.release_promises(*link.get_validator(), round))
-    report_sequenced(*orders_.find(number), promise);
+    report_sequenced(*orders_.find_bundle(number), promise);
   return {};
 }
 
-void Session::report_sequenced(Order& order, const PreconfirmedPtr& promise) {
-  order.is_sequenced = true;
-  context_.get_listener().on_sequenced(make_ref(order), promise);
+void Session::report_sequenced(Bundle& bundle, const PreconfirmedPtr& promise) {
+  bundle.is_sequenced = true;
+  visit_unresolved_orders(
+      bundle, [&](size_t /*index*/, const OrderRef& order) { context_.get_listener().on_sequenced(order, promise); });
 }
 
 Result<> Session::handle(Link& link, const protocol::Refusals& refusals) {
+  using protocol::AdmissionRefusal;
   if (&link != connector_.get_primary()) return {};
-  for (const auto& [id, reason] : refusals.orders) {
-    Order* order = orders_.find(id);
-    if (order == nullptr || order->is_preconfirmed || std::exchange(order->is_refused, true)) continue;
-    if (!order->has_several_copies) context_.accounts[order->account].actions.stop_waiting_for(order->sequence);
-    monitor_.on_refusal(context_.get_now());
-    context_.get_listener().on_refused(make_ref(*order), reason);
+  const Instant now = context_.get_now();
+  for (const protocol::RefusedOrder& refusal : refusals.orders) {
+    Bundle* bundle = orders_.find_bundle(refusal.order_id);
+    if (bundle == nullptr || bundle->is_preconfirmed || bundle->has_outcome || std::exchange(bundle->is_refused, true))
+      continue;
+    Account& account = context_.accounts[bundle->account];
+    if (refusal.reason == AdmissionRefusal::account_quota) account.load_refusal_time = account.quota_refusal_time = now;
+    if (refusal.reason == AdmissionRefusal::overloaded) account.load_refusal_time = now;
+    monitor_.on_refusal(now);
+    for (size_t index = 0; index < bundle->orders.size() && !bundle->has_several_copies; ++index)
+      account.actions.stop_waiting_for(bundle->get_sequence(index));
+    visit_unresolved_orders(*bundle, [&](size_t /*index*/, const OrderRef& order) {
+      context_.get_listener().on_refused(order, refusal.reason);
+    });
   }
   return {};
 }
@@ -259,22 +287,23 @@ void Session::deliver(AccountIndex account, const protocol::ResultHeader& header
 
 void Session::sequence_executed_orders(const protocol::AccountUpdate& update) {
   for (const protocol::OrderOutcome& outcome : update.outcomes) {
-    Order* order = held_promises_.is_empty() ? nullptr : orders_.find(outcome.order_id);
-    if (order == nullptr) continue;
-    if (const auto promise = held_promises_.take_promise(orders_.get_number(*order))) report_sequenced(*order, promise);
+    Bundle* bundle = held_promises_.is_empty() ? nullptr : orders_.find_order(outcome.order_id).bundle;
+    if (bundle == nullptr || bundle->is_sequenced) continue;
+    if (const auto promise = held_promises_.take_promise(bundle->number)) report_sequenced(*bundle, promise);
   }
 }
 
 void Session::report_outcomes(AccountIndex account, const protocol::ResultHeader& header,
                               const protocol::AccountUpdate& update) {
-  Listener& listener = context_.get_listener();
   for (const protocol::OrderOutcome& outcome : update.outcomes) {
-    Order* order = orders_.find(outcome.order_id);
-    if (order == nullptr || order->account != account) continue;
+    const auto [bundle, index] = orders_.find_order(outcome.order_id);
+    if (bundle == nullptr || bundle->account != account) continue;
     monitor_.on_saved();
-    context_.accounts[account].actions.record_outcome(
-        order->sequence, !outcome.refusal, !order->is_named_cancel && protocol::has_advanced_stream(outcome.refusal));
-    listener.on_saved(resolve(*order), {header, update, outcome});
+    bundle->has_outcome = true;
+    const bool is_ordered = !bundle->orders[index].is_named_cancel && protocol::has_advanced_stream(outcome.refusal);
+    context_.accounts[account].actions.record_outcome(bundle->get_sequence(index), !outcome.refusal, is_ordered);
+    resolve_order(*bundle, index);
+    context_.get_listener().on_saved(make_ref(*bundle, index), {header, update, outcome});
   }
 }
 
@@ -284,11 +313,9 @@ void Session::deliver_kept_updates(AccountIndex account) {
   if (stream.has_gap()) recovery_.fill_gap(account);
 }
 
-OrderRef Session::resolve(Order& order) {
-  const OrderRef reference = make_ref(order);
-  if (order.is_preconfirmed && !order.is_sequenced) held_promises_.take_promise(orders_.get_number(order));
-  orders_.resolve(order);
-  return reference;
+void Session::resolve_order(Bundle& bundle, size_t order_index) {
+  orders_.resolve_order(bundle, order_index);
+  if (bundle.unresolved_count == 0 && !bundle.is_sequenced) held_promises_.take_promise(bundle.number);
 }
 
 void Session::on_drop_decision(AccountIndex account, const DropDecision& decision) {
@@ -317,59 +344,72 @@ void Session::review_orders() {
   const Height height = context_.head.get_height();
   const bool is_old_key_ending = sealer_ && height >= sealer_start_height_ + reseal_after_blocks;
   const std::map<AccountIndex, Height> unreadable_accounts = std::exchange(unreadable_accounts_, {});
-  Listener& listener = context_.get_listener();
-  const auto drop_unless_refused = [this, searched_keys = refusal_search_.take_finished_keys()](Order& order) {
-    const RefusalSearch::Key key{order.account, order.expiry_height};
-    const bool may_be_refused = order.has_left && context_.accounts[order.account].stream->may_lack_refusal(
-                                                      order.first_send_height, order.expiry_height);
+  const auto drop_unless_refused = [this, searched_keys = refusal_search_.take_finished_keys()](Bundle& bundle,
+                                                                                                bool is_skipped_only) {
+    const RefusalSearch::Key key{bundle.account, bundle.expiry_height};
+    const bool may_be_refused = bundle.has_left && context_.accounts[bundle.account].stream->may_lack_refusal(
+                                                       bundle.first_send_height, bundle.expiry_height);
     if (may_be_refused && !searched_keys.contains(key)) return refusal_search_.start_search(key);
-    drop_order(order);
+    drop_orders(bundle, is_skipped_only);
   };
-  std::optional<OrderNumber> first_to_reseal;
-  for (OrderNumber number = orders_.get_begin(), end = orders_.get_end(); number < end; ++number) {
-    Order* order = orders_.find(number);
-    if (order == nullptr) continue;
+  std::optional<BundleNumber> first_to_reseal;
+  for (BundleNumber number = orders_.get_begin(), end = orders_.get_end(); number < end; ++number) {
+    Bundle* bundle = orders_.find_bundle(number);
+    if (bundle == nullptr) continue;
     if (context_.has_unsupported_epoch) {
-      listener.on_unknown(resolve(*order), UnknownCause::unsupported_protocol_version);
+      report_unknown(*bundle, UnknownCause::unsupported_protocol_version);
       continue;
     }
-    const Account& account = context_.accounts[order->account];
+    const Account& account = context_.accounts[bundle->account];
     const UpdateStream& stream = *account.stream;
-    if (account.actions.is_skipped(order->sequence) && !order->is_named_cancel &&
-        !stream.may_have_missed(order->expiry_height)) {
-      drop_unless_refused(*order);
+    const size_t skipped_count = count_skipped_orders(*bundle, account.actions);
+    if (skipped_count > 0 && !stream.may_have_missed(bundle->expiry_height)) {
+      const bool is_wholly_skipped = skipped_count == bundle->unresolved_count;
+      drop_unless_refused(*bundle, true);
+      if (is_wholly_skipped) continue;
+    }
+    if (bundle->expiry_height > height) {
+      const bool is_key_ending = is_old_key_ending && bundle->key_epoch.value < sealer_->get_key_epoch();
+      if (is_key_ending && bundle->is_sent && bundle->is_sendable(height) && !first_to_reseal) first_to_reseal = number;
       continue;
     }
-    if (order->expiry_height > height) {
-      const bool is_key_ending = is_old_key_ending && order->key_epoch.value < sealer_->get_key_epoch();
-      if (is_key_ending && order->is_sent && order->is_sendable(height) && !first_to_reseal) first_to_reseal = number;
-      continue;
-    }
-    const auto unreadable = unreadable_accounts.find(order->account);
-    if (!order->has_left || order->expiry_height <= stream.get_delivered_height()) {
-      if (order->has_left && stream.may_have_missed(order->expiry_height)) {
-        listener.on_unknown(resolve(*order), UnknownCause::history_unavailable);
+    const auto unreadable = unreadable_accounts.find(bundle->account);
+    if (!bundle->has_left || bundle->expiry_height <= stream.get_delivered_height()) {
+      if (bundle->has_left && stream.may_have_missed(bundle->expiry_height)) {
+        report_unknown(*bundle, UnknownCause::history_unavailable);
       } else {
-        drop_unless_refused(*order);
+        drop_unless_refused(*bundle, false);
       }
-    } else if (unreadable != unreadable_accounts.end() && order->expiry_height <= unreadable->second) {
-      listener.on_unknown(resolve(*order), UnknownCause::not_authorized);
+    } else if (unreadable != unreadable_accounts.end() && bundle->expiry_height <= unreadable->second) {
+      report_unknown(*bundle, UnknownCause::not_authorized);
     } else if (!stream.has_proven_gap()) {
-      recovery_.prove_drops(order->account);
+      recovery_.prove_drops(bundle->account);
     }
   }
   if (first_to_reseal) orders_.rewind(*first_to_reseal);
   if (resend_height_ && height >= *resend_height_) {
     resend_height_.reset();
-    orders_.resend_old_orders(true);
+    orders_.resend_old_bundles(true);
   }
-  orders_.release_held_orders(height);
+  orders_.release_held_bundles(height);
 }
 
-void Session::drop_order(Order& order) {
-  if (order.has_left && !order.is_refused) monitor_.on_drop(context_.get_now());
-  context_.accounts[order.account].actions.stop_waiting_for(order.sequence);
-  context_.get_listener().on_dropped(resolve(order));
+void Session::drop_orders(Bundle& bundle, bool is_skipped_only) {
+  if (bundle.has_left && !bundle.is_refused) monitor_.on_drop(context_.get_now());
+  ActionStream& stream = context_.accounts[bundle.account].actions;
+  visit_unresolved_orders(bundle, [&](size_t index, const OrderRef& order) {
+    if (is_skipped_only && !is_skipped(bundle, index, stream)) return;
+    stream.stop_waiting_for(bundle.get_sequence(index));
+    resolve_order(bundle, index);
+    context_.get_listener().on_dropped(order);
+  });
+}
+
+void Session::report_unknown(Bundle& bundle, UnknownCause cause) {
+  visit_unresolved_orders(bundle, [&](size_t index, const OrderRef& order) {
+    resolve_order(bundle, index);
+    context_.get_listener().on_unknown(order, cause);
+  });
 }
 
 }  // namespace tuvalo::client

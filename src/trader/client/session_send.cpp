@@ -9,17 +9,16 @@ constexpr size_t max_queued_bytes = 4 << 20;
 constexpr Duration full_queue_retry_delay = 1ms;
 // A leader with more unread bytes than this is passed over.
 constexpr size_t max_leader_queued_bytes = 1 << 20;
-// This many orders leave without waiting for the packet interval.
-constexpr size_t full_packet_order_count = 128;
 // A direct client goes through its validator for this long when a leader has no credit for it, or when no leader has
 // answered an order within `direct_timeout`.
 constexpr Duration light_duration = 500ms;
 constexpr Duration direct_timeout = 100ms;
 
 void send_promise_request(Link& link, OrderPacket& packet) {
-  if (!packet.orders.empty()) {
-    const protocol::TraderMessage request = protocol::PromiseRequest{std::exchange(packet.orders, {})};
-    packet.request_frame = std::make_shared<const Bytes>(encode(request));
+  if (!packet.bundles.empty()) {
+    // The encoding of a PromiseRequest, without a copy of each bundle.
+    const auto message_index = static_cast<uint8_t>(protocol::TraderMessage(protocol::PromiseRequest{}).index());
+    packet.request_frame = std::make_shared<const Bytes>(encode(message_index, std::exchange(packet.bundles, {})));
   }
   if (!packet.request_frame) return;
   link.log_in(packet.accounts);
@@ -35,9 +34,8 @@ Result<> Session::prepare_sealer(protocol::Epoch epoch) {
   if (!keys) return {};
   // A faulty validator must not make the client encrypt to a key that former validators hold.
   if (epoch + 1 < verifier.get_latest_committee()->get_epoch()) return make_error("it is still in epoch {}", epoch);
-  sealer_ = TUVALO_TRY(crypto::EnvelopeSealer::create(verifier.get_chain_id(), epoch.value, *keys,
-                                                      verifier.get_genesis()->proof_iteration_count,
-                                                      context_.environment.random));
+  sealer_ = TUVALO_TRY(crypto::EnvelopeSealer::create(verifier.get_chain_id(), epoch.value, *keys, context_.environment.random));
+  if (!prover_) prover_.emplace(verifier.get_genesis()->proof_iteration_count);
   sealer_start_height_ = context_.head.get_height();
   return {};
 }
@@ -79,6 +77,7 @@ void Session::send_orders() {
   const uint64_t first_new_number = orders_.get_send_end();
   OrderPacket packet;
   std::vector<crypto::Envelope> envelopes;
+  size_t order_count = 0;
   if ((primary != nullptr || is_direct) && orders_.find_next_to_send(context_.head.get_height()) != nullptr) {
     if (primary != nullptr && primary->get_queued_bytes() > max_queued_bytes) {
       set_timer(now + full_queue_retry_delay);
@@ -86,37 +85,51 @@ void Session::send_orders() {
                orders_.get_unsent_count() < full_packet_order_count) {
       set_timer(router_.get_next_packet_time());
     } else {
-      seal_new_orders(packet, envelopes);
+      order_count = seal_new_bundles(packet, envelopes);
     }
   }
   if (is_direct) request_promises(packet, first_new_number);
   router_.skip_orders(orders_.get_send_end());
   if (envelopes.empty()) return;
-  leader_links_.on_orders_sent(envelopes.size());
+  leader_links_.on_orders_sent(order_count);
   if (primary == nullptr) return;
   primary->log_in(packet.accounts);
   primary->send(protocol::Submit{std::move(envelopes), !is_direct});
 }
 
-void Session::seal_new_orders(OrderPacket& packet, std::vector<crypto::Envelope>& envelopes) {
+size_t Session::seal_new_bundles(OrderPacket& packet, std::vector<crypto::Envelope>& envelopes) {
   const protocol::Height height = context_.head.get_height();
   const Instant now = context_.get_now();
   const bool is_direct = uses_direct_path();
-  envelopes.reserve(std::min(orders_.get_unsent_count(), protocol::max_submit_envelope_count));
-  packet.orders.reserve(envelopes.capacity());
-  while (Order* order = orders_.find_next_to_send(height)) {
-    if (envelopes.size() == protocol::max_submit_envelope_count) return request_poll();
-    order->proof = crypto::get_proof(envelopes.emplace_back(sealer_->seal(order->action)));
-    if (!order->is_preconfirmed) packet.orders.emplace_back(order->action, order->proof);
-    if (packet.accounts.empty() || packet.accounts.back() != order->account) packet.accounts.push_back(order->account);
-    order->witness_digest = crypto::compute_witness_digest(order->id, order->action.signature, order->proof);
-    const bool has_left = order->has_left;
-    if (!has_left) order->first_send_height = height;
-    order->has_several_copies = has_left || is_direct;
+  size_t slot_count = 0;
+  while (Bundle* bundle = orders_.find_next_to_send(height)) {
+    crypto::ProvenBundle& proven = *bundle->contents;
+    if (slot_count + proven.get_slot_count() > protocol::max_message_slot_count) {
+      request_poll();
+      break;
+    }
+    slot_count += proven.get_slot_count();
+    if (proven.proofs.empty()) {
+      proven = crypto::prove_bundle(context_.get_verifier().get_chain_id(), *prover_, std::move(proven.bundle));
+      bundle->witness_digest =
+          crypto::compute_witness_digest(bundle->orders.front().id, proven.bundle.signature, proven.proofs);
+    }
+    envelopes.push_back(sealer_->seal(proven));
+    if (!bundle->is_preconfirmed) packet.bundles.push_back(bundle->contents);
+    if (packet.accounts.empty() || packet.accounts.back() != bundle->account)
+      packet.accounts.push_back(bundle->account);
+    const bool has_left = bundle->has_left;
+    bundle->has_several_copies = has_left || is_direct;
     orders_.mark_sent(protocol::Epoch(sealer_->get_key_epoch()), now);
-    // The listener may submit, which moves the order.
-    if (!has_left) context_.get_listener().on_signed(make_ref(*order), crypto::SignedAction(order->action));
+    if (has_left) continue;
+    bundle->first_send_height = height;
+    SignedAction action{{bundle->contents, &proven.bundle}};
+    visit_unresolved_orders(*bundle, [&](size_t index, const OrderRef& order) {
+      action.index = static_cast<uint8_t>(index);
+      context_.get_listener().on_signed(order, action);
+    });
   }
+  return slot_count;
 }
 
 void Session::request_promises(OrderPacket& new_orders, uint64_t first_new_number) {
@@ -145,14 +158,16 @@ void Session::request_promises(OrderPacket& new_orders, uint64_t first_new_numbe
 
 void Session::repeat_request(Link& link, const PromiseRouter::Request& request) {
   OrderPacket packet;
+  size_t slot_count = 0;
   for (uint64_t number = request.begin; number < request.end; ++number) {
-    if (Order* order = orders_.find_unanswered(number, context_.head.get_height())) {
-      order->has_several_copies = true;
-      packet.orders.emplace_back(order->action, order->proof);
-      packet.accounts.push_back(order->account);
-    }
+    Bundle* bundle = orders_.find_unanswered(number, context_.head.get_height());
+    if (bundle == nullptr) continue;
+    slot_count += bundle->contents->get_slot_count();
     // A longer backlog is a queue, which more copies would only lengthen.
-    if (packet.orders.size() == protocol::max_submit_envelope_count) break;
+    if (slot_count > protocol::max_message_slot_count) break;
+    bundle->has_several_copies = true;
+    packet.bundles.push_back(bundle->contents);
+    packet.accounts.push_back(bundle->account);
   }
   send_promise_request(link, packet);
 }

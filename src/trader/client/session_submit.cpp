@@ -1,5 +1,4 @@
 #include "client/session.hpp"
-#include "client/signing_batch.hpp"
 #include "protocol/hashed_ids.hpp"
 
 namespace tuvalo::client {
@@ -7,73 +6,43 @@ namespace {
 
 using protocol::AccountId;
 
-// At most 0.7 ms of signing, after which the loop sends those orders and reads its sockets.
-constexpr size_t signing_chunk_size = 32;
-// Less than a chunk is signed at most this often. A steady flow then shares signing steps, wake-ups and packets, and an
-// order after a quiet moment does not wait. See journal/decisions/client-processor-time.md.
-constexpr Duration min_signing_interval = 250us;
-// About twice what one order takes on an idle core.
+// About twice what an order with its own signature takes on an idle core.
 constexpr Duration assumed_signing_time = 50us;
-
-struct SigningJob {
-  OrderNumber number;
-  crypto::SigningKey key;
-  protocol::OrderId id;
-  protocol::Signature signature{};
-};
-
-void sign_jobs(std::span<SigningJob> jobs) {
-  SigningBatch batch;
-  for (SigningJob& job : jobs) batch.add(job.key, job.id, job.signature);
-  batch.sign_all();
-}
-
-// The height below the earliest block that can hold one of the actions.
-std::optional<protocol::Height> find_resume_height(const std::vector<ResumedAction>& actions) {
-  if (actions.empty()) return std::nullopt;
-  uint64_t lowest_expiry = UINT64_MAX;
-  for (const ResumedAction& resumed : actions) {
-    lowest_expiry = std::min(lowest_expiry, protocol::decode_expiry(resumed.action.action).height.value);
-  }
-  return protocol::Height(lowest_expiry - std::min(lowest_expiry, protocol::max_expiry_blocks + 1));
-}
+// A refusal changes an account's bundles for this long.
+constexpr Duration refusal_memory = 2s;
+// Below the burst that an account with 1 USD may send.
+constexpr size_t small_bundle_size = 16;
 
 }  // namespace
 
 Result<AccountId> Session::add_account(AccountOptions options) {
-  const protocol::PublicKey& public_key = options.key.get_public_key();
-  const AccountId id = options.account.value_or(crypto::derive_account_id(public_key));
+  const AccountId id = options.account.value_or(crypto::derive_account_id(options.key.get_public_key()));
   if (context_.find_account_index(id)) return make_error("account {} was already added", crypto::format_account_id(id));
-  if (orders_.get_end() - orders_.get_begin() + options.unresolved_actions.size() >
-      context_.options.max_pending_order_count) {
-    return make_error("{} unresolved actions exceed max_pending_order_count", options.unresolved_actions.size());
+  const size_t resumed_count = options.unresolved_actions.size() + options.awaited_actions.size();
+  if (orders_.count_orders_from(0) + resumed_count > context_.options.max_pending_order_count) {
+    return make_error("{} unresolved actions exceed max_pending_order_count", resumed_count);
   }
-  for (const auto& [action, tag, is_refused] : options.unresolved_actions) {
-    const protocol::OrderId order_id = crypto::compute_commitment(context_.get_verifier().get_chain_id(), action);
-    if ((action.signer != public_key && !is_refused) ||
-        !crypto::verify_signature(action.signer, order_id, action.signature)) {
-      return make_error("the unresolved action with tag {} is not signed by this key for this chain", tag);
-    }
-  }
-
   const auto index = static_cast<AccountIndex>(context_.accounts.size());
+  std::vector<Bundle> bundles = TUVALO_TRY(restore_bundles(index, options));
+
   Account& account = context_.accounts.emplace_back(Account{id, options.key});
   context_.account_indexes.emplace(id, index);
   const auto random_bits = std::bit_cast<uint64_t>(context_.environment.random.generate_bytes<8>());
   account.actions = ActionStream(protocol::make_stream_id(random_bits, context_.options.keeps_hashed_ids));
-  if (options.resume_after) context_.resumed_height = std::max(context_.resumed_height, *options.resume_after);
-  if (!options.resume_after) options.resume_after = find_resume_height(options.unresolved_actions);
+  if (options.resume_after) {
+    context_.resumed_height = std::max(context_.resumed_height, *options.resume_after);
+  } else if (!bundles.empty()) {
+    // The height below the earliest block that can hold one of the bundles.
+    const protocol::Height expiry = std::ranges::min_element(bundles, {}, &Bundle::expiry_height)->expiry_height;
+    options.resume_after = expiry - std::min(expiry.value, protocol::max_expiry_blocks + 1);
+  }
   if (options.resume_after || context_.head.has_head()) {
     account.stream.emplace(options.resume_after.value_or(context_.head.get_height()));
   }
-  for (const auto& [action, tag, is_refused] : options.unresolved_actions) {
-    Order order = make_order(index, action, protocol::decode_action(action.action), tag);
-    order.sequence = 0;
-    order.is_barrier = order.is_signed = order.has_left = true;
-    order.is_refused = is_refused;
-    orders_.add(order);
+  for (Bundle& bundle : bundles) {
+    bundle.is_barrier = bundle.is_signed = bundle.has_left = is_review_due_ = true;
+    orders_.add(std::move(bundle));
   }
-  is_review_due_ = is_review_due_ || !options.unresolved_actions.empty();
   request_poll();
   return id;
 }
@@ -83,153 +52,204 @@ std::optional<protocol::Expiry> Session::get_expiry(uint64_t expiry_blocks) cons
   return context_.head.estimate_expiry(expiry_blocks, block_interval_, context_.get_now(), min_round_trip_);
 }
 
+// Otherwise the end of a large burst would expire while it waits to leave.
+protocol::Expiry Session::estimate_send_expiry(uint64_t expiry_blocks) const {
+  const Duration wait = assumed_signing_time * static_cast<int64_t>(orders_.get_unsent_count());
+  return *get_expiry(expiry_blocks + wait / block_interval_);
+}
+
 std::optional<protocol::StreamPosition> Session::take_stream_position(const AccountId& account,
                                                                       bool requires_predecessor) {
   const std::optional<AccountIndex> index = context_.find_account_index(account);
   if (!index) return std::nullopt;
+  bundle_account_actions(*index);
   return context_.accounts[*index].actions.take_position(requires_predecessor);
 }
 
 bool Session::assign_stream_position(protocol::AccountAction& action, protocol::Expiry& expiry,
                                      bool requires_predecessor) {
   const std::optional<AccountIndex> index = context_.find_account_index(action.account);
-  if (index) context_.accounts[*index].actions.assign_position(action, expiry, requires_predecessor);
-  return index.has_value();
+  if (!index) return false;
+  bundle_account_actions(*index);
+  context_.accounts[*index].actions.assign_position(action, expiry, requires_predecessor);
+  return true;
+}
+
+std::optional<SubmitError> Session::check_capacity(size_t order_count) const {
+  if (state_ == ClientState::connecting) return SubmitError::not_ready;
+  if (context_.has_unsupported_epoch) return SubmitError::unsupported_protocol_version;
+  if (orders_.count_orders_from(0) + queued_count_ + order_count > context_.options.max_pending_order_count)
+    return SubmitError::too_many_pending_orders;
+  return std::nullopt;
+}
+
+Result<AccountIndex, SubmitError> Session::check_submission(const AccountId& account, uint64_t expiry_blocks,
+                                                            size_t order_count) const {
+  const std::optional<AccountIndex> index = context_.find_account_index(account);
+  if (!index) return tl::unexpected(SubmitError::unknown_account);
+  if (expiry_blocks == 0 || expiry_blocks > protocol::max_expiry_blocks)
+    return tl::unexpected(SubmitError::invalid_expiry);
+  if (const std::optional<SubmitError> error = check_capacity(order_count)) return tl::unexpected(*error);
+  return *index;
+}
+
+Result<void, SubmitError> Session::enqueue(const AccountId& account, const protocol::AccountOperation& operation,
+                                           const SubmitOptions& options) {
+  const AccountIndex index = TUVALO_TRY(check_submission(account, options.expiry_blocks, 1));
+  std::vector<QueuedAction>& queue = context_.accounts[index].queued_actions;
+  if (queue.empty()) queued_accounts_.push_back(index);
+  queue.push_back({operation, options});
+  // In between, the timer of the next packet is set.
+  if (++queued_count_ == 1 || queued_count_ >= full_packet_order_count) request_poll();
+  return {};
+}
+
+BatchResult Session::submit_batch(const AccountId& account, std::span<const protocol::AccountOperation> operations,
+                                  const BatchOptions& options) {
+  if (!crypto::is_valid_slot_count(operations.size())) return tl::unexpected(SubmitError::invalid_bundle_size);
+  const AccountIndex index = TUVALO_TRY(check_submission(account, options.expiry_blocks, operations.size()));
+  std::vector<QueuedAction> actions;
+  actions.reserve(operations.size());
+  size_t slot_count = 0;
+  for (const protocol::AccountOperation& operation : operations) {
+    slot_count += protocol::count_slots({{}, protocol::AccountAction{account, operation}});
+    const bool requires_predecessor = options.requires_predecessor && actions.empty();
+    actions.push_back({operation, {options.first_tag + actions.size(), options.expiry_blocks, requires_predecessor}});
+  }
+  if (!crypto::is_valid_slot_count(slot_count)) return tl::unexpected(SubmitError::invalid_bundle_size);
+  bundle_account_actions(index);
+  std::vector<protocol::OrderId> ids(operations.size());
+  std::ranges::transform(add_actions(index, actions, options.is_atomic).orders, ids.begin(), &Order::id);
+  request_poll();
+  return ids;
 }
 
 SubmitResult Session::submit(const AccountId& account, const protocol::AccountOperation& operation,
                              const SubmitOptions& options) {
-  return submit_body(account, protocol::AccountAction{account, operation}, options);
+  const BatchOptions batch_options{options.tag, options.expiry_blocks, options.requires_predecessor};
+  return TUVALO_TRY(submit_batch(account, {&operation, 1}, batch_options)).front();
 }
 
 SubmitResult Session::register_account(const crypto::TraderKeys& keys, const SubmitOptions& options) {
-  const std::optional<AccountIndex> index = context_.find_account_index(keys.get_account_id());
-  if (!index) return tl::unexpected(SubmitError::unknown_account);
-  if (!sealer_) return tl::unexpected(SubmitError::not_ready);
+  const AccountIndex index = TUVALO_TRY(check_submission(keys.get_account_id(), options.expiry_blocks, 1));
   const ChainVerifier& verifier = context_.get_verifier();
   const protocol::CommitteePtr committee = verifier.find_committee(protocol::Epoch(sealer_->get_key_epoch()));
   const auto proof =
       crypto::prove_viewer_possession(verifier.get_chain_id(), *committee->get_info().keys, keys.viewer_key);
-  if (!proof || context_.accounts[*index].key.get_public_key() != keys.account_key.get_public_key()) {
+  if (!proof || context_.accounts[index].key.get_public_key() != keys.account_key.get_public_key()) {
     return tl::unexpected(SubmitError::wrong_signer);
   }
-  return submit_body(keys.get_account_id(), protocol::Register{keys.stealth_public_keys, *proof}, options);
-}
-
-SubmitResult Session::submit_body(const AccountId& account, protocol::ActionBody body, const SubmitOptions& options) {
-  const std::optional<AccountIndex> index = context_.find_account_index(account);
-  if (!index) return tl::unexpected(SubmitError::unknown_account);
-  if (options.expiry_blocks == 0 || options.expiry_blocks > protocol::max_expiry_blocks) {
-    return tl::unexpected(SubmitError::invalid_expiry);
-  }
-  if (state_ == ClientState::connecting) return tl::unexpected(SubmitError::not_ready);
-  // Otherwise the end of a large burst would expire while it waits to be signed.
-  const Duration wait = assumed_signing_time * static_cast<int64_t>(orders_.get_unsent_count());
-  protocol::Action action{*get_expiry(options.expiry_blocks + wait / block_interval_), body};
-  if (auto* account_action = std::get_if<protocol::AccountAction>(&action.body))
-    context_.accounts[*index].actions.assign_position(*account_action, action.expiry, options.requires_predecessor);
-  const crypto::SignedAction unsigned_action{
-      .action = protocol::encode_action(action),
-      .signer = context_.accounts[*index].key.get_public_key(),
-      .salt = context_.environment.random.generate_bytes<sizeof(crypto::Salt)>()};
-  return add_order(make_order(*index, unsigned_action, action, options.tag));
-}
-
-SubmitResult Session::submit_signed(const AccountId& account, const crypto::SignedAction& action, uint64_t tag) {
-  const std::optional<AccountIndex> index = context_.find_account_index(account);
-  if (!index) return tl::unexpected(SubmitError::unknown_account);
-  Order order = make_order(*index, action, protocol::decode_action(action.action), tag);
-  order.is_signed = true;
-  if (const std::optional<SubmitError> error = check_signed_order(order)) return reject_order(order, *error);
-  is_review_due_ = is_review_due_ || order.expiry_height <= context_.head.get_height();
-  return add_order(order);
-}
-
-std::optional<SubmitError> Session::check_signed_order(const Order& order) const {
-  if (state_ == ClientState::connecting) return SubmitError::not_ready;
-  if (order.action.signer != context_.accounts[order.account].key.get_public_key()) return SubmitError::wrong_signer;
-  // An order stays in the queue until it expires. One in a stream must also expire before the chain can forget that a
-  // later one has executed.
-  const uint64_t max_blocks = (order.sequence != 0 ? 1 : 2) * protocol::max_expiry_blocks;
-  if (order.expiry_height > context_.head.get_height() + max_blocks) return SubmitError::invalid_expiry;
-  return std::nullopt;
-}
-
-Order Session::make_order(AccountIndex account, const crypto::SignedAction& action,
-                          const std::optional<protocol::Action>& decoded, uint64_t tag) const {
-  Order order{.id = crypto::compute_commitment(context_.get_verifier().get_chain_id(), action),
-              .tag = tag,
-              .account = account,
-              .expiry_height = protocol::decode_expiry(action.action).height,
-              .is_barrier = decoded && std::holds_alternative<protocol::Register>(decoded->body),
-              .action = action};
-  if (const auto* body = decoded ? std::get_if<protocol::AccountAction>(&decoded->body) : nullptr) {
-    const Account& owner = context_.accounts[account];
-    order.stream_id = body->stream.id;
-    if (body->account == owner.id && order.stream_id == owner.actions.get_id()) order.sequence = body->stream.sequence;
-    order.is_named_cancel = protocol::is_named_cancel(body->operation);
-  }
-  return order;
-}
-
-SubmitResult Session::add_order(const Order& order) {
-  if (context_.has_unsupported_epoch) return reject_order(order, SubmitError::unsupported_protocol_version);
-  if (orders_.get_end() - orders_.get_begin() >= context_.options.max_pending_order_count) {
-    return reject_order(order, SubmitError::too_many_pending_orders);
-  }
-  if (order.sequence != 0 && !context_.accounts[order.account].actions.record_submission(order.sequence)) {
-    return tl::unexpected(orders_.find(order.id) != nullptr ? SubmitError::duplicate_order
-                                                            : SubmitError::stream_position_out_of_order);
-  }
-  if (!orders_.add(order)) return reject_order(order, SubmitError::duplicate_order);
+  bundle_account_actions(index);
+  const protocol::Action action{estimate_send_expiry(options.expiry_blocks),
+                                protocol::Register{keys.stealth_public_keys, *proof}};
+  Order& order = add_unsigned_bundle(index, protocol::encode_bundle(action)).orders.front();
+  order.tag = options.tag;
   request_poll();
   return order.id;
 }
 
-SubmitResult Session::reject_order(const Order& order, SubmitError error) {
-  ActionStream& actions = context_.accounts[order.account].actions;
-  if (actions.record_submission(order.sequence)) actions.stop_waiting_for(order.sequence);
-  return tl::unexpected(error);
+Result<UnsignedBundle, SubmitError> Session::prepare_bundle(const AccountId& account,
+                                                            std::span<const QueuedAction> actions) {
+  if (actions.empty()) return tl::unexpected(SubmitError::invalid_bundle_size);
+  const AccountIndex index = TUVALO_TRY(check_submission(account, actions.front().options.expiry_blocks, 0));
+  bundle_account_actions(index);
+  actions = actions.first(count_bundled_actions(actions, get_bundling_rules(context_.accounts[index])));
+  const Bundle bundle = make_unsigned_bundle(index, encode_actions(index, actions, false));
+  UnsignedBundle prepared{std::move(bundle.contents->bundle), std::vector<protocol::OrderId>(actions.size())};
+  std::ranges::transform(bundle.orders, prepared.ids.begin(), &Order::id);
+  return prepared;
 }
 
-void Session::sign_orders() {
-  while (first_unsigned_ < orders_.get_end()) {
-    const Instant now = context_.get_now();
-    if (now < next_signing_time_ && orders_.get_end() - first_unsigned_ < signing_chunk_size) {
-      return set_timer(next_signing_time_);
-    }
-    std::vector<SigningJob> jobs;
-    for (; first_unsigned_ < orders_.get_end() && jobs.size() < signing_chunk_size; ++first_unsigned_) {
-      const Order* order = orders_.find(first_unsigned_);
-      if (order == nullptr || order->is_signed) continue;
-      jobs.push_back({first_unsigned_, context_.accounts[order->account].key, order->id});
-    }
-    if (jobs.empty()) return;
-    next_signing_time_ = now + min_signing_interval;
-    if (context_.options.signing_pool == nullptr) {
-      sign_jobs(jobs);
-      for (const SigningJob& job : jobs) set_signature(job.number, job.signature);
-      if (first_unsigned_ < orders_.get_end()) request_poll();
-      return;
-    }
-    context_.options.signing_pool->post(
-        [&loop = context_.environment.loop, weak = weak_from_this(), jobs = std::move(jobs)]() mutable {
-          sign_jobs(jobs);
-          loop.post([weak, jobs = std::move(jobs)] {
-            const auto session = weak.lock();
-            if (!session) return;
-            for (const SigningJob& job : jobs) session->set_signature(job.number, job.signature);
-            session->request_poll();
-          });
-        });
-  }
+BundlingRules Session::get_bundling_rules(const Account& account) const {
+  const Instant oldest_time = context_.get_now() - refusal_memory;
+  const size_t max_size = context_.options.max_bundle_size;
+  return {account.quota_refusal_time > oldest_time ? std::min(max_size, small_bundle_size) : max_size,
+          account.load_refusal_time > oldest_time};
 }
 
-void Session::set_signature(OrderNumber number, const protocol::Signature& signature) {
-  if (Order* order = orders_.find(number)) {
-    order->action.signature = signature;
-    order->is_signed = true;
+crypto::SignedBundle Session::encode_actions(AccountIndex account, std::span<const QueuedAction> actions,
+                                             bool is_atomic) {
+  Account& owner = context_.accounts[account];
+  protocol::Expiry expiry = estimate_send_expiry(actions.front().options.expiry_blocks);
+  boost::container::small_vector<protocol::Action, 1> positioned;
+  positioned.reserve(actions.size());
+  for (const auto& [operation, options] : actions) {
+    protocol::AccountAction body{owner.id, operation};
+    owner.actions.assign_position(body, expiry, options.requires_predecessor);
+    positioned.push_back({{}, body});
   }
+  positioned.front().expiry = expiry;
+  return protocol::encode_bundle({positioned.data(), positioned.size()}, is_atomic);
+}
+
+Bundle Session::make_unsigned_bundle(AccountIndex account, crypto::SignedBundle contents) {
+  contents.signer = context_.accounts[account].key.get_public_key();
+  contents.salt = context_.environment.random.generate_bytes<sizeof(crypto::Salt)>();
+  return make_bundle(account, std::move(contents));
+}
+
+Bundle Session::make_bundle(AccountIndex account, crypto::SignedBundle contents, uint64_t first_tag) const {
+  const protocol::BundleHeader header = protocol::decode_bundle_header(contents.header);
+  const crypto::Hash digest = crypto::compute_bundle_digest(context_.get_verifier().get_chain_id(), contents.get_view());
+  Bundle bundle{.account = account, .expiry_height = header.expiry.height};
+  thread_local std::vector<protocol::BundledAction> actions;
+  if (protocol::decode_bundle(contents.get_view(), actions)) {
+    bundle.stream_id = header.stream_id;
+    bundle.is_barrier = std::holds_alternative<protocol::Register>(actions.front().action.body);
+    // A resumed bundle's account is not added yet.
+    const Account* owner = account < context_.accounts.size() ? &context_.accounts[account] : nullptr;
+    if (owner != nullptr && header.account == owner->id && header.stream_id == owner->actions.get_id())
+      bundle.first_sequence = header.first_sequence;
+  } else {
+    actions.emplace_back();
+  }
+  bundle.orders.reserve(actions.size());
+  for (const auto& [action, slot_index] : actions) {
+    const auto* body = std::get_if<protocol::AccountAction>(&action.body);
+    bundle.orders.push_back({crypto::compute_commitment(digest, slot_index), first_tag + bundle.orders.size(),
+                             body != nullptr && protocol::is_named_cancel(body->operation)});
+  }
+  bundle.contents = std::make_shared<crypto::ProvenBundle>(crypto::ProvenBundle{std::move(contents)});
+  return bundle;
+}
+
+Bundle& Session::add_unsigned_bundle(AccountIndex account, crypto::SignedBundle contents) {
+  Bundle bundle = make_unsigned_bundle(account, std::move(contents));
+  for (size_t index = 0; index < bundle.orders.size(); ++index)
+    context_.accounts[account].actions.record_submission(bundle.get_sequence(index));
+  // Another salt gives other ids.
+  for (const auto kept = bundle.contents; !orders_.add(std::move(bundle));)
+    bundle = make_unsigned_bundle(account, kept->bundle);
+  return *orders_.find_bundle(orders_.get_end() - 1);
+}
+
+Bundle& Session::add_actions(AccountIndex account, std::span<const QueuedAction> actions, bool is_atomic) {
+  Bundle& bundle = add_unsigned_bundle(account, encode_actions(account, actions, is_atomic));
+  for (size_t index = 0; index < actions.size(); ++index) bundle.orders[index].tag = actions[index].options.tag;
+  return bundle;
+}
+
+void Session::bundle_account_actions(AccountIndex account) {
+  if (context_.accounts[account].queued_actions.empty()) return;
+  std::vector<QueuedAction> queue = std::exchange(context_.accounts[account].queued_actions, {});
+  queued_count_ -= queue.size();
+  const BundlingRules rules = get_bundling_rules(context_.accounts[account]);
+  if (rules.separates_cancels && rules.max_action_count > 1) move_cancels_first(queue);
+  for (std::span<const QueuedAction> actions = queue; !actions.empty();) {
+    const size_t action_count = count_bundled_actions(actions, rules);
+    add_actions(account, actions.first(action_count));
+    actions = actions.subspan(action_count);
+  }
+  is_review_due_ = is_review_due_ || context_.has_unsupported_epoch;
+}
+
+void Session::bundle_queued_actions() {
+  if (queued_accounts_.empty()) return;
+  const Instant packet_time = uses_direct_path() ? router_.get_next_packet_time() : Instant::min();
+  const Instant due_time = std::max(packet_time, next_signing_time_);
+  if (context_.get_now() < due_time && queued_count_ < full_packet_order_count) return set_timer(due_time);
+  for (const AccountIndex account : queued_accounts_) bundle_account_actions(account);
+  queued_accounts_.clear();
 }
 
 }  // namespace tuvalo::client

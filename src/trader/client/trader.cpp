@@ -95,12 +95,15 @@ class ThreadedTrader final : public Trader, public Listener {
 
   ~ThreadedTrader() override {
     runtime_.stop();
-    for (const auto& [id, state] : orders_) {
+    for (const auto& [tag, state] : orders_) {
       state->update([](auto& progress) { progress = make_error("the trader was closed; the order may yet execute"); });
     }
   }
 
   Result<> start(TraderOptions options) {
+    // New tags must differ from those of resumed actions.
+    for (const ResumedAction& resumed : options.account.unresolved_actions) last_tag_ = std::max(last_tag_, resumed.tag);
+    for (const AwaitedAction& awaited : options.account.awaited_actions) last_tag_ = std::max(last_tag_, awaited.tag);
     if (options.signing_thread_count > 0) {
       options.client.signing_pool =
           &runtime_.create_pool("tuvalo-sign", options.signing_thread_count, net::Priority::normal);
@@ -148,7 +151,20 @@ class ThreadedTrader final : public Trader, public Listener {
 
   OrderHandle submit(const protocol::AccountOperation& operation, uint64_t expiry_blocks) override {
     return post_order(
-        [=, this](uint64_t tag) { return client_->submit(account_id_, operation, {tag, expiry_blocks}); });
+        [=, this](uint64_t tag) { return client_->enqueue(account_id_, operation, {tag, expiry_blocks}); });
+  }
+
+  std::vector<OrderHandle> submit_batch(std::vector<protocol::AccountOperation> operations,
+                                        const BatchOptions& options) override {
+    std::vector<HandleState> states(operations.size());
+    std::ranges::generate(states, [this] { return make_state(); });
+    std::vector<OrderHandle> handles(states.begin(), states.end());
+    loop_.post([this, states = std::move(states), operations = std::move(operations), options = options]() mutable {
+      options.first_tag = last_tag_ + 1;
+      const BatchResult ids = client_->submit_batch(account_id_, operations, options);
+      for (const HandleState& state : states) track_order(state, ids);
+    });
+    return handles;
   }
 
   OrderHandle register_account(const crypto::TraderKeys& keys) override {
@@ -185,29 +201,40 @@ class ThreadedTrader final : public Trader, public Listener {
     return future.get();
   }
 
-  template <class Submit>
-  OrderHandle post_order(Submit submit_order) {
+  HandleState make_state() {
     auto state = std::make_shared<OrderHandle::State>();
     state->shared = shared_;
     state->submit_time = runtime_.get_clock().get_now();
-    loop_.post([this, state, submit_order = std::move(submit_order)] {
-      const SubmitResult id = submit_order(++last_tag_);
-      if (id) orders_.emplace(*id, state);
-      state->update([&](Result<OrderProgress>& progress) {
-        if (id) progress->id = *id;
-        if (!id) progress = make_error("the order was not sent: {}", get_name(id.error()));
-      });
+    return state;
+  }
+
+  // Takes the next tag.
+  void track_order(const HandleState& state, const auto& submitted) {
+    ++last_tag_;
+    if (submitted) {
+      orders_.emplace(last_tag_, state);
+      return;
+    }
+    state->update([&](Result<OrderProgress>& progress) {
+      progress = make_error("the order was not sent: {}", get_name(submitted.error()));
     });
+  }
+
+  template <class Submit>
+  OrderHandle post_order(Submit submit_order) {
+    const HandleState state = make_state();
+    loop_.post([this, state, submit_order = std::move(submit_order)] { track_order(state, submit_order(last_tag_ + 1)); });
     return OrderHandle(state);
   }
 
   template <class Change>
   void advance(const OrderRef& order, OrderState new_state, const Change& change) {
-    const auto found = orders_.find(order.id);
+    const auto found = orders_.find(order.tag);
     if (found == orders_.end()) return;
     const Duration latency = runtime_.get_clock().get_now() - found->second->submit_time;
     found->second->update([&](Result<OrderProgress>& progress) {
       progress->state = new_state;
+      progress->id = order.id;
       change(*progress);
       if (new_state == OrderState::preconfirmed)
         (progress->sequenced ? progress->sequencing_latency : progress->preconfirmation_latency) = latency;
@@ -223,7 +250,7 @@ class ThreadedTrader final : public Trader, public Listener {
     shared_->changed.notify_all();
   }
 
-  void on_signed(const OrderRef& order, const crypto::SignedAction& action) override {
+  void on_signed(const OrderRef& order, const SignedAction& action) override {
     listener_.on_signed(order, action);
   }
   void on_preconfirmed(const OrderRef& order, const PreconfirmedPtr& preconfirmed) override {
@@ -277,7 +304,7 @@ class ThreadedTrader final : public Trader, public Listener {
   std::shared_ptr<SharedStatus> shared_ = std::make_shared<SharedStatus>();
   protocol::AccountId account_id_{};
   std::shared_ptr<Client> client_;
-  boost::unordered_flat_map<protocol::OrderId, HandleState, FixedBytesHash> orders_;
+  boost::unordered_flat_map<uint64_t, HandleState> orders_;  // By tag.
   uint64_t last_tag_ = 0;
 };
 

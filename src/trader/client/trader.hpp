@@ -23,7 +23,7 @@ TUVALO_NAMED_ENUM(OrderState, sent, preconfirmed, refused, saved, dropped, unkno
 
 struct OrderProgress {
   OrderState state = OrderState::sent;
-  protocol::OrderId id{};
+  protocol::OrderId id{};  // Set once the state has left `sent`.
   PreconfirmedPtr preconfirmed;  // The leader's promise, as evidence.
   PreconfirmedPtr sequenced;     // Set once the order's priority is fixed. See Listener::on_sequenced().
   std::optional<protocol::AdmissionRefusal> admission_refusal;
@@ -57,7 +57,7 @@ struct TraderOptions {
   AccountOptions account;
   // Optional. Gets every event too, on the trader's thread, with tags that the trader assigns.
   Listener* listener = nullptr;
-  // Zero signs on the trader's own thread, which suffices for about 25,000 orders/s.
+  // Zero signs on the trader's own thread, which suffices unless ClientOptions::max_bundle_size is small.
   size_t signing_thread_count = 0;
   Duration connect_timeout = 10s;
 };
@@ -73,9 +73,13 @@ class Trader {
   // Waits for Client::synchronize(). Returns false after `timeout`.
   virtual bool synchronize(Duration timeout) = 0;
 
-  // Neither waits. Actions of one thread execute in the order submitted or not at all; a CancelOrder never waits.
+  // None of these waits. Actions of one thread execute in the order submitted or not at all; a CancelOrder never waits.
+  // The actions that are queued when the next packet is due share a bundle.
   virtual OrderHandle submit(const protocol::AccountOperation& operation,
                              uint64_t expiry_blocks = protocol::default_expiry_blocks) = 0;
+  // One bundle, as Client::submit_batch(), with a handle for each action. The trader assigns the tags.
+  virtual std::vector<OrderHandle> submit_batch(std::vector<protocol::AccountOperation> operations,
+                                                const BatchOptions& options = {}) = 0;
   virtual OrderHandle register_account(const crypto::TraderKeys& keys) = 0;
 
   [[nodiscard]] virtual Result<protocol::AccountSnapshot> read_account() = 0;
