@@ -123,6 +123,8 @@ class Rewriter {
     if (has(Misbehavior::alter_witnesses)) {
       for (crypto::SealedWitness& witness : body.orders.witnesses) flip_bit(witness);
     }
+    // The altered bytes may be padding, which the layout would restore.
+    body.orders.entries.layout.reset();
     const auto previous = forged_batches_.find(header.previous_digest);
     if (previous != forged_batches_.end()) header.previous_digest = previous->second->header.hash;
     header.body = body.compute_digest();
@@ -145,13 +147,16 @@ class Rewriter {
     const crypto::EpochSecret* secret = promises_.find_secret(Epoch(key_epoch));
     if (secret == nullptr || key_epoch == 1) return;
     const auto witnesses = crypto::open_witnesses(*secret, sealed.entries, sealed.witnesses);
-    std::vector<crypto::PlainOrder> orders;
-    for (const crypto::OrderEntry& entry : crypto::open_entries(*secret, sealed.entries)) {
-      const crypto::Witness& witness = witnesses.at(orders.size());
-      orders.push_back(crypto::make_plain_order(chain_id_, {entry.action, entry.signer, witness.signature, entry.salt},
-                                                witness.proof));
+    const crypto::OpenedBundles opened = crypto::open_bundles(*secret, sealed.entries);
+    std::vector<crypto::PlainBundlePtr> bundles;
+    for (const crypto::OpenedBundle& bundle : opened.bundles) {
+      const auto [header, signer, salt, slots] = opened.get_view(bundle);
+      const auto bundle_witnesses = std::span(witnesses).subspan(bundle.first_index, slots.size());
+      crypto::ProvenBundle proven{{header, signer, bundle_witnesses[0].signature, salt, {slots.begin(), slots.end()}}};
+      for (const crypto::Witness& witness : bundle_witnesses) proven.proofs.push_back(witness.proof);
+      bundles.push_back(crypto::make_plain_bundle(chain_id_, std::move(proven)));
     }
-    sealed = crypto::seal_orders(*promises_.find_secret(Epoch(key_epoch - 1)), key_epoch - 1, orders);
+    sealed = crypto::seal_bundles(*promises_.find_secret(Epoch(key_epoch - 1)), key_epoch - 1, bundles);
   }
 
   bool rewrite(lanes::BatchReply& /*reply*/) { return !has(Misbehavior::withhold_batches); }
@@ -278,7 +283,7 @@ void set_path_misuse(Cluster& cluster, HostId host, const std::set<PathMisuse>& 
     }
     auto* request = std::get_if<PromiseRequest>(&message);
     if (request != nullptr && draw_misuse(PathMisuse::vary_witnesses)) {
-      for (auto& order : request->orders) corrupt_proof(order.second);
+      for (crypto::ProvenBundle& proven : request->bundles) corrupt_proof(proven.proofs.back());
     }
     return std::make_shared<const Bytes>(encode(message));
   };

@@ -76,12 +76,12 @@ void Checker::record_effects(const execution::BlockResult& result) {
   }
 }
 
-void Checker::on_signed(const protocol::OrderId& order_id, const crypto::SignedAction& action, bool is_trader_faulty) {
-  const std::optional<protocol::Action> decoded = protocol::decode_action(action.action);
-  const auto* body = decoded ? std::get_if<protocol::AccountAction>(&decoded->body) : nullptr;
+void Checker::on_signed(const protocol::OrderId& order_id, const protocol::PublicKey& signer,
+                        const protocol::Action& action, bool is_trader_faulty) {
+  const auto* body = std::get_if<protocol::AccountAction>(&action.body);
   if (body == nullptr || protocol::is_named_cancel(body->operation)) return;
   if (body->stream.sequence == 0) return fail("P3: a client signed an action that is in no stream");
-  const StreamKey stream{body->account, action.signer, body->stream.id};
+  const StreamKey stream{body->account, signer, body->stream.id};
   ordered_actions_.emplace(order_id, OrderedAction{stream, body->stream.sequence, is_trader_faulty});
 }
 

@@ -41,7 +41,8 @@ class Checker {
   void on_executed(size_t host, const execution::BlockResultPtr& result);
   // P3: the action executes before the later ones of its stream or not at all. A faulty trader may go back in a stream
   // that the chain has forgotten.
-  void on_signed(const protocol::OrderId& order_id, const crypto::SignedAction& action, bool is_trader_faulty);
+  void on_signed(const protocol::OrderId& order_id, const protocol::PublicKey& signer, const protocol::Action& action,
+                 bool is_trader_faulty);
   // P3: the action has not executed and never does.
   void on_dropped(const protocol::OrderId& order_id);
   // P4: a read names a final height and does not understate its age. An estimated age rests on wall clocks, which have

@@ -151,7 +151,7 @@ class ScriptedRun final : client::Listener {
       const Action action{expiry, AccountAction{trader.get_account_id(), TradingAction(CancelOrder{index + 1})}};
       EXPECT_TRUE(client_->submit_signed(
           trader.get_account_id(),
-          crypto::sign_action(cluster_.genesis.compute_chain_id(), trader.account_key, encode_action(action),
+          crypto::sign_bundle(cluster_.genesis.compute_chain_id(), trader.account_key, encode_bundle(action),
                               process_.get_random().generate_bytes<16>())));
     }
   }

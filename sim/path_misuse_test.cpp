@@ -78,9 +78,9 @@ TEST_F(PathMisuseTest, AnIngressThatFillsTheLeadersLanesDoesNotProlongAHalt) {
       connections.connect_to_leaders(process.get_now(), view);
       const Action action{{cluster.checker.get_finalized_height() + 20, process.get_wall_time_ms() + 5000}};
       for (const ingress::LeaderView::Slot& slot : view.slots) {
-        const crypto::SignedAction order{.action = encode_action(action),
-                                         .salt = process.get_random().generate_bytes<16>()};
-        const TraderMessage message = PromiseRequest{{{order, {}}}};
+        crypto::SignedBundle bundle = encode_bundle(action);
+        bundle.salt = process.get_random().generate_bytes<16>();
+        const TraderMessage message = PromiseRequest{{{bundle, {crypto::Proof{}}}}};
         if (connections.is_ready(slot.leader))
           connections.send(slot.leader, std::make_shared<const Bytes>(encode(message)));
       }

@@ -35,9 +35,9 @@ void PromiseAuditor::on_frame(uint16_t server_port, const Bytes& frame) {
   }
 }
 
-void PromiseAuditor::on_signed(const crypto::SignedAction& action) {
-  const crypto::Proof proof = prover_.prove({crypto::compute_commitment(chain_id_, action)});
-  valid_leaves_.insert(compute_promise_leaf(crypto::make_plain_order(chain_id_, action, proof).fingerprint));
+void PromiseAuditor::on_signed(const crypto::SignedBundle& bundle) {
+  const auto plain = crypto::make_plain_bundle(chain_id_, crypto::prove_bundle(chain_id_, prover_, bundle));
+  valid_leaves_.insert(compute_promise_leaf(plain->fingerprint));
 }
 
 const crypto::EpochSecret* PromiseAuditor::find_secret(Epoch epoch) const {
@@ -97,11 +97,14 @@ void PromiseAuditor::index_batch(const Block& block, const VerifiedBatch& verifi
   const crypto::EpochSecret* secret = find_secret(key_epoch);
   if (sealed.entries.empty() || !is_key_in_use) return;
   if (secret == nullptr) return skip_block(block.height);
-  uint16_t index = 0;
-  for (const auto& [action, signer, salt, witness_digest] : crypto::open_entries(*secret, sealed)) {
-    carriages_.emplace(
-        compute_promise_leaf({crypto::compute_commitment(chain_id_, salt, signer, action), witness_digest}),
-        Carriage{block.height, !std::ranges::binary_search(verified.verdict.invalid_indexes, index++)});
+  const crypto::OpenedBundles opened = crypto::open_bundles(*secret, sealed);
+  for (const crypto::OpenedBundle& bundle : opened.bundles) {
+    const auto is_own_slot = [&](uint16_t index) {
+      return index >= bundle.first_index && index < bundle.first_index + bundle.entry.slot_count;
+    };
+    const Hash id = crypto::compute_commitments(chain_id_, opened.get_view(bundle)).front();
+    carriages_.emplace(compute_promise_leaf({id, bundle.entry.witness_digest}),
+                       Carriage{block.height, std::ranges::none_of(verified.verdict.invalid_indexes, is_own_slot)});
   }
 }
 

@@ -20,7 +20,7 @@ class PromiseAuditor {
   explicit PromiseAuditor(Cluster& cluster);
 
   void on_frame(uint16_t server_port, const Bytes& frame);
-  void on_signed(const crypto::SignedAction& action);
+  void on_signed(const crypto::SignedBundle& bundle);
   void poll();
 
   // Null until a final block has announced the epoch, and if its dealer alone was a quorum.

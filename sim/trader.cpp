@@ -41,9 +41,14 @@ void Trader::schedule_order(Duration delay) {
 void Trader::tick() {
   Scheduler& scheduler = cluster_.scheduler;
   if (is_trading_ && is_registered_ && is_faulty_) {
-    for (uint64_t count = 1 + scheduler.draw(5); count > 0; --count) submit_faulty_order();
+    for (uint64_t count = 1 + scheduler.draw(5); count > 0; --count) submit_faulty_bundle();
   } else if (is_trading_ && is_registered_) {
-    for (uint64_t count = 1 + scheduler.draw(2); count > 0; --count) submit_order();
+    for (uint64_t count = 1 + scheduler.draw(2); count > 0; --count) {
+      if (scheduler.draw_chance(20))
+        submit_batch();
+      else
+        submit_order();
+    }
   } else if (is_trading_ && get_unresolved_count() == 0) {
     track(client_->register_account(keys_));
   }
@@ -72,24 +77,37 @@ void Trader::submit_order() {
   track(client_->submit(keys_.get_account_id(), draw_action(), options));
 }
 
-void Trader::submit_faulty_order() {
+void Trader::submit_batch() {
+  Scheduler& scheduler = cluster_.scheduler;
+  std::vector<AccountOperation> operations(2 + scheduler.draw(scheduler.draw_chance(90) ? 4 : 40));
+  for (AccountOperation& operation : operations) operation = draw_action();
+  const client::BatchResult ids =
+      client_->submit_batch(keys_.get_account_id(), operations,
+                            {.requires_predecessor = scheduler.draw_chance(5), .is_atomic = scheduler.draw_chance(10)});
+  for (const OrderId& id : ids.value_or(std::vector<OrderId>())) track(id);
+}
+
+void Trader::submit_faulty_bundle() {
   Scheduler& scheduler = cluster_.scheduler;
   faulty_sequence_ += scheduler.draw(3);
   StreamPosition position{.id = scheduler.draw_chance(60) ? 0 : scheduler.draw(100),
                           .sequence = faulty_sequence_ + scheduler.draw(4),
                           .requires_predecessor = scheduler.draw_chance(10)};
   position.awaited_count = static_cast<uint16_t>(scheduler.draw(position.sequence));
-  const Action action{*client_->get_expiry(1 + scheduler.draw(max_expiry_blocks)),
-                      AccountAction{keys_.get_account_id(), draw_action(), position}};
-  const crypto::SignedAction signed_action =
-      crypto::sign_action(compute_hash(cluster_.genesis), keys_.account_key, encode_action(action),
+  const Expiry expiry = *client_->get_expiry(1 + scheduler.draw(max_expiry_blocks));
+  std::vector<Action> actions(scheduler.draw_chance(70) ? 1 : 2 + scheduler.draw(4));
+  for (Action& action : actions) action = {expiry, AccountAction{keys_.get_account_id(), draw_action(), position}};
+  const ChainId chain_id = compute_hash(cluster_.genesis);
+  const crypto::SignedBundle bundle =
+      crypto::sign_bundle(chain_id, keys_.account_key, encode_bundle(actions, scheduler.draw_chance(10)),
                           process_.get_random().generate_bytes<sizeof(crypto::Salt)>());
-  track(client_->submit_signed(keys_.get_account_id(), signed_action));
+  if (!client_->submit_signed(keys_.get_account_id(), bundle)) return;
+  for (const OrderId& id : crypto::compute_commitments(chain_id, bundle.get_view())) track(id);
 }
 
-void Trader::on_signed(const client::OrderRef& order, const crypto::SignedAction& action) {
-  checker_.on_signed(order.id, action, is_faulty_);
-  cluster_.promises.on_signed(action);
+void Trader::on_signed(const client::OrderRef& order, const client::SignedAction& action) {
+  checker_.on_signed(order.id, action.bundle->signer, action.decode().value(), is_faulty_);
+  if (action.index == 0) cluster_.promises.on_signed(*action.bundle);
 }
 
 void Trader::track(const client::SubmitResult& order_id) {

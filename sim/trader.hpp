@@ -37,11 +37,12 @@ class Trader final : client::Listener {
   void tick();
   protocol::TradingAction draw_action();
   void submit_order();
-  void submit_faulty_order();
+  void submit_batch();
+  void submit_faulty_bundle();
   void track(const client::SubmitResult& order_id);
   void resolve(const client::OrderRef& order, OrderState state);
 
-  void on_signed(const client::OrderRef& order, const crypto::SignedAction& action) override;
+  void on_signed(const client::OrderRef& order, const client::SignedAction& action) override;
   void on_preconfirmed(const client::OrderRef& order, const client::PreconfirmedPtr& preconfirmed) override;
   void on_saved(const client::OrderRef& order, const client::Saved& saved) override;
   void on_dropped(const client::OrderRef& order) override;

@@ -65,9 +65,9 @@ function(tuvalo_add_weakened_leader target)
   add_mutated_source(${target})
 
   read_source(promises/entry_tag.cpp)
-  mutate("const crypto::OrderEntry& entry) {"
-         "const crypto::OrderEntry& original) {
-            crypto::OrderEntry entry = original;
+  mutate("const crypto::BundleEntry& entry, std::span<const crypto::ActionSlot> slots) {"
+         "const crypto::BundleEntry& original, std::span<const crypto::ActionSlot> slots) {
+            crypto::BundleEntry entry = original;
             if (WEAK(other_witness_counts)) entry.witness_digest = {};")
   add_mutated_source(${target})
 endfunction()

@@ -1,4 +1,5 @@
 // The decoders of everything that arrives on a TLS connection, apart from peers' messages.
+#include "crypto/bundle_testing.hpp"
 #include "crypto/session_cache.hpp"
 #include "fuzz/decoder_target.hpp"
 #include "net/framing.hpp"
@@ -7,6 +8,7 @@
 #include "protocol/action.hpp"
 #include "protocol/client_messages.hpp"
 #include "protocol/note.hpp"
+#include "protocol/single_action_testing.hpp"
 #include "protocol/supported_version.hpp"
 
 namespace tuvalo::fuzz {
@@ -50,7 +52,17 @@ Array copy_prefix(ByteView input) {
   return bytes;
 }
 
+void check_bundle(const crypto::BundleView& bundle) {
+  std::vector<BundledAction> bundled;
+  if (!decode_bundle(bundle, bundled)) return;
+  std::vector<Action> actions(bundled.size());
+  std::ranges::transform(bundled, actions.begin(), &BundledAction::action);
+  const crypto::SignedBundle encoded = encode_bundle(actions, decode_bundle_header(bundle.header).is_atomic);
+  TUVALO_ASSERT(encoded.header == bundle.header && std::ranges::equal(encoded.slots, bundle.slots));
+}
+
 void run_plaintext(ByteView input) {
+  if (const auto bundle = decode<crypto::SignedBundle>(input)) check_bundle(bundle->get_view());
   const auto action_bytes = copy_prefix<crypto::ActionBytes>(input);
   if (const std::optional<Action> action = decode_action(action_bytes)) {
     TUVALO_ASSERT(encode_action(*action) == action_bytes && action->expiry == decode_expiry(action_bytes));
@@ -62,6 +74,8 @@ void run_plaintext(ByteView input) {
 
 std::vector<Bytes> make_plaintext_seeds() {
   std::vector<Bytes> seeds = make_value_seeds<Action>();
+  for (const Bytes& seed : make_value_seeds<Action>())
+    seeds.push_back(encode(encode_bundle(decode<Action>(seed).value())));
   for (const NoteKind kind : {NoteKind::fill, NoteKind::funding, NoteKind::deposit, NoteKind::withdrawal}) {
     seeds.push_back(encode(encode_note({.kind = kind, .amount = Money(5)}, {})));
   }
@@ -69,41 +83,46 @@ std::vector<Bytes> make_plaintext_seeds() {
 }
 
 const crypto::EpochSecret epoch_secret(Hash{1});
-const crypto::SignedAction sealed_action{.action = {1, 2, 3}};
+const crypto::ProvenBundle sealed_bundle{{.header = {1, 2}, .slots = {{3}, {4}}}, {{5}, {6}}};
 
-// Only the action that was sealed may open.
+// Only the bundle that was sealed may open.
 void run_envelope(ByteView input) {
   crypto::EnvelopeOpener opener({}, 1, epoch_secret, std::make_shared<crypto::SessionCache>(4));
-  const auto order = opener.open(copy_prefix<crypto::Envelope>(input));
-  TUVALO_ASSERT(!order || order->signed_action == sealed_action);
+  const auto plain = opener.open(crypto::Envelope(input.begin(), input.end()));
+  TUVALO_ASSERT(!plain || (*plain)->bundle == sealed_bundle.bundle);
   TUVALO_ASSERT(!opener.open(copy_prefix<crypto::MaskedEnvelope>(input)));
-  if (order) std::ignore = crypto::verify_item(crypto::make_verification_item(*order), 0);
+  if (plain) std::ignore = crypto::verify_items(crypto::make_verification_items(**plain), 0);
 }
 
 std::vector<Bytes> make_envelope_seeds() {
   crypto::SeededRandom random(1);
-  auto sealer = crypto::EnvelopeSealer::create({}, 1, epoch_secret.derive_public_keys(), 0, random).value();
-  return {encode(sealer.seal(sealed_action)), encode(sealer.seal(sealed_action))};
+  auto sealer = crypto::EnvelopeSealer::create({}, 1, epoch_secret.derive_public_keys(), random).value();
+  return {sealer.seal(sealed_bundle), sealer.seal(sealed_bundle)};
 }
 
 using BodyWithWitnesses = std::pair<BatchBody, Witnesses>;
 
-// Sealed orders are not authenticated, so any bytes decrypt and reach the decoder of actions.
+// Sealed orders are not authenticated, so any bytes decrypt and reach the decoders of actions.
 void run_batch(ByteView input) {
   const auto decoded = decode_canonical<BodyWithWitnesses>(input);
   if (!decoded) return;
   const auto& [body, witnesses] = *decoded;
   const crypto::SealedEntries& sealed = body.orders.entries;
-  for (const crypto::OrderEntry& entry : crypto::open_entries(epoch_secret, sealed)) run_plaintext(entry.action);
+  for (const crypto::OrderEntry& entry : crypto::open_single_orders(epoch_secret, sealed)) run_plaintext(entry.action);
+  const crypto::OpenedBundles opened = crypto::open_bundles(epoch_secret, sealed);
+  for (const crypto::OpenedBundle& bundle : opened.bundles) check_bundle(opened.get_view(bundle));
   if (witnesses.items.size() != sealed.entries.size()) return;
   TUVALO_ASSERT(crypto::open_witnesses(epoch_secret, sealed, witnesses.items).size() == witnesses.items.size());
 }
 
 std::vector<Bytes> make_batch_seeds() {
-  const crypto::SignedAction action{.action = encode_action({{}, AccountAction{}})};
-  const BatchBody body{crypto::seal_orders(epoch_secret, 1, std::vector(2, crypto::make_plain_order({}, action, {})))};
+  const crypto::PlainBundlePtr plain = crypto::attach_proofs({}, encode_bundle(std::vector(2, Action{})));
+  const BatchBody body{crypto::seal_bundles(epoch_secret, 1, std::vector(2, plain))};
   const Witnesses witnesses(body.orders.witnesses);
-  return {encode(body, witnesses), encode(body, witnesses.strip_commitments())};
+  const BatchBody single_body{
+      seal_single_orders({}, epoch_secret, 1, std::array{crypto::SignedAction{encode_action({})}})};
+  return {encode(body, witnesses), encode(body, witnesses.strip_commitments(body.orders.entries.layout)),
+          encode(single_body, Witnesses(single_body.orders.witnesses))};
 }
 
 // Each leaf of a request that is under the promise's root must be provable alone, as evidence requires.

@@ -26,11 +26,14 @@ void repeat_operation(benchmark::State& state, const Operation& operation) {
   for ([[maybe_unused]] auto iteration : state) benchmark::DoNotOptimize(operation(index++));
 }
 
-SignedAction make_action() { return sign_action(chain_id, SigningKey::from_seed(Hash{3}), {4}, {5}); }
+ProvenBundle make_bundle() {
+  return prove_bundle(chain_id, Prover(0),
+                      sign_bundle(chain_id, SigningKey::from_seed(Hash{3}), {.slots = {{4}}}, {5}));
+}
 
 EnvelopeSealer make_sealer(RandomSource& random) {
   static const EpochPublicKeys keys = epoch_secret.derive_public_keys();
-  return EnvelopeSealer::create(chain_id, 1, keys, get_iteration_count(ProofProfile::standard), random).value();
+  return EnvelopeSealer::create(chain_id, 1, keys, random).value();
 }
 
 StealthChannel make_channel(const TraderKeys& keys) {
@@ -72,19 +75,19 @@ void measure_verify_proof(benchmark::State& state) {
 void measure_seal(benchmark::State& state) {
   SeededRandom random(1);
   EnvelopeSealer sealer = make_sealer(random);
-  const SignedAction action = make_action();
-  repeat_operation(state, [&](uint64_t) { return sealer.seal(action); });
+  const ProvenBundle proven = make_bundle();
+  repeat_operation(state, [&](uint64_t) { return sealer.seal(proven); });
 }
 
 // Consecutive envelopes come from different sessions, of `session_count` in all, with `cache_size` of them cached.
 void measure_open(benchmark::State& state) {
   SeededRandom random(1);
   EnvelopeOpener opener(chain_id, 1, epoch_secret, std::make_shared<SessionCache>(state.range(1)));
-  const SignedAction action = make_action();
+  const ProvenBundle proven = make_bundle();
   std::vector<Envelope> envelopes(state.range(0));
   for (Envelope& envelope : envelopes) {
-    envelope = make_sealer(random).seal(action);
-    TUVALO_ASSERT(opener.open(envelope)->signed_action == action);
+    envelope = make_sealer(random).seal(proven);
+    TUVALO_ASSERT(opener.open(envelope).value()->bundle == proven.bundle);
   }
   repeat_operation(state, [&](uint64_t index) { return opener.open(envelopes[index % envelopes.size()]); });
 }

@@ -104,23 +104,25 @@ TEST_F(Vectors, Envelope) {
   const uint32_t iteration_count = get_iteration_count(ProofProfile::standard);
   SeededRandom random(1);
   const Hash ephemeral_secret = SeededRandom(random).generate_bytes<32>();
-  EnvelopeSealer sealer = EnvelopeSealer::create(chain_id, epoch, epoch_keys, iteration_count, random).value();
+  EnvelopeSealer sealer = EnvelopeSealer::create(chain_id, epoch, epoch_keys, random).value();
   json::array envelopes;
-  std::vector<PlainOrder> orders;
+  std::vector<PlainBundlePtr> bundles;
   for (uint8_t sequence = 0; sequence < 2; ++sequence) {
-    const SignedAction action =
-        sign_action(chain_id, keys.account_key, make_pattern<action_size>(sequence), make_pattern<16>(0x80 + sequence));
-    const Envelope envelope = sealer.seal(action);
-    orders.push_back(EnvelopeOpener(chain_id, epoch, secret).open(envelope).value());
+    SignedBundle bundle{make_pattern<sizeof(BundleHeaderBytes)>(sequence)};
+    for (int index = 0; index <= 2 * sequence; ++index) bundle.slots.push_back(make_pattern<32>(0x40 + index));
+    bundle = sign_bundle(chain_id, keys.account_key, bundle, make_pattern<16>(0x80 + sequence));
+    const Envelope envelope = sealer.seal(prove_bundle(chain_id, Prover(iteration_count), bundle));
+    bundles.push_back(EnvelopeOpener(chain_id, epoch, secret).open(envelope).value());
     envelopes.push_back({{"sequence", sequence},
-                         {"action", to_hex(action.action)},
-                         {"salt", to_hex(action.salt)},
-                         {"commitment", to_hex(get_commitment(envelope))},
-                         {"signature", to_hex(action.signature)},
-                         {"witness_digest", to_hex(orders.back().fingerprint.witness_digest)},
+                         {"header", to_hex(bundle.header)},
+                         {"slots", format_hashes(bundle.slots)},
+                         {"salt", to_hex(bundle.salt)},
+                         {"commitments", format_hashes(compute_commitments(chain_id, bundle.get_view()))},
+                         {"signature", to_hex(bundle.signature)},
+                         {"witness_digest", to_hex(bundles.back()->fingerprint.witness_digest)},
                          {"envelope", to_hex(envelope)}});
   }
-  const SealedOrders sealed = seal_orders(secret, epoch, orders);
+  const SealedOrders sealed = seal_bundles(secret, epoch, bundles);
   expect_section("envelope", {{"ephemeral_secret", to_hex(ephemeral_secret)},
                               {"proof_iteration_count", iteration_count},
                               {"envelopes", envelopes},
@@ -147,10 +149,11 @@ TEST_F(Vectors, MaskedEnvelopeOfVersion1OpensAndVerifies) {
                                                          "07f553df6898a868ee6cb6520c396f91fa6f2180c2c696c0df1")
                                                    .value())
                             .value();
-  const SignedAction action =
-      sign_action(chain_id, keys.account_key, make_pattern<action_size>(0), make_pattern<16>(0x80));
+  SignedAction action{
+      make_pattern<sizeof(ActionBytes)>(0), keys.account_key.get_public_key(), {}, make_pattern<16>(0x80)};
+  action.signature = keys.account_key.sign(compute_commitment(chain_id, action.salt, action.signer, action.action));
   EXPECT_EQ(EnvelopeOpener(chain_id, epoch, secret).open(envelope), action);
-  EXPECT_TRUE(verify_item({make_proof_statement(envelope), get_proof(envelope), action.signer, action.signature},
+  EXPECT_TRUE(verify_item({make_proof_statement(envelope), get_proof(envelope), {{action.signer, action.signature}}},
                           get_iteration_count(ProofProfile::standard)));
 }
 

@@ -170,12 +170,12 @@ class ServedChain : public SyntheticChain {
   // Its orders have valid proofs.
   protocol::BatchBody make_body(size_t order_count) {
     const crypto::Prover prover(genesis.proof_iteration_count);
-    std::vector<crypto::PlainOrder> orders(order_count);
-    for (crypto::PlainOrder& order : orders) {
-      crypto::get_system_random().fill(order.fingerprint.commitment);
-      order.proof = prover.prove({order.fingerprint.commitment});
+    std::vector<crypto::PlainBundlePtr> bundles(order_count);
+    for (crypto::PlainBundlePtr& plain : bundles) {
+      const crypto::SignedBundle bundle{.salt = crypto::get_system_random().generate_bytes<16>(), .slots = {{}}};
+      plain = crypto::make_plain_bundle(chain_id, crypto::prove_bundle(chain_id, prover, bundle));
     }
-    return {crypto::seal_orders({}, committee->get_epoch().value, orders)};
+    return {crypto::seal_bundles({}, committee->get_epoch().value, bundles)};
   }
 
   storage::MemoryFileSystem disk;

@@ -16,7 +16,7 @@ Genesis make_short_epoch_genesis() {
 
 class OrdersTest : public testing::Test {
  protected:
-  crypto::SignedAction sign_order(const crypto::SigningKey& key, ClientOrderId id, Expiry expiry) {
+  crypto::SignedBundle sign_order(const crypto::SigningKey& key, ClientOrderId id, Expiry expiry) {
     return chain.sign(key, {expiry, AccountAction{alice.get_account_id(), make_order(id)}});
   }
   OrderId submit_as(const crypto::SigningKey& key, const AccountOperation& operation) {
@@ -69,18 +69,18 @@ TEST_F(OrdersTest, AnOrderPastItsExpiryTimeIsRefusedOnce) {
 
 TEST_F(OrdersTest, ACorruptedOrRejectedCopyDoesNotUseUpTheOrderId) {
   const auto order = sign_order(alice.account_key, 1, chain.get_expiry());
-  chain.submit(order);
-  chain.orders.back().signed_action.action[20] ^= 1;
+  crypto::SignedBundle corrupted = order;
+  corrupted.slots[0][4] ^= 1;
+  chain.submit(corrupted);
   chain.verdict.invalid_indexes = {0, 1};
   EXPECT_EQ(chain.run_order(chain.submit(order)), "");
   EXPECT_EQ(chain.run_order(chain.submit(order)), "ok");
 }
 
 TEST_F(OrdersTest, AMalformedActionIsRefused) {
-  crypto::ActionBytes bytes = encode_action({chain.get_expiry(), AccountAction{alice.get_account_id(), make_order(1)}});
-  bytes.back() = 1;
-  EXPECT_EQ(chain.run_order(chain.submit(crypto::sign_action(chain.chain_id, alice.account_key, bytes, {}))),
-            "malformed_action");
+  crypto::SignedBundle bundle = sign_order(alice.account_key, 1, chain.get_expiry());
+  bundle.slots.back().back() = 1;
+  EXPECT_EQ(chain.run_order(chain.submit(bundle)), "malformed_action");
 }
 
 TEST_F(OrdersTest, AnUnauthorizedKeyNeverReachesTheAccountAndUsesUpItsOrderId) {
@@ -194,7 +194,7 @@ TEST_F(OrdersTest, ThePreviousKeyWorksUntilTheSnapshotThatFollowsAnEpochChange) 
   EXPECT_EQ(settler.settle(newcomer.apply(opened.value()), chain.pool)->header.hash, chain.results.back()->header.hash);
 }
 
-TEST_F(OrdersTest, AChangeOfAnyByteOfAnEntryOrItsWitnessMakesTheOrderInvalid) {
+TEST_F(OrdersTest, AChangeOfAnyByteOfAnEntryOrItsWitnessButPaddingMakesTheOrderInvalid) {
   chain.submit(alice, make_order(1));
   const Batch original = *chain.make_block().batches[0].batch;
   const auto is_checkable = [&](Batch batch) {
@@ -207,7 +207,9 @@ TEST_F(OrdersTest, AChangeOfAnyByteOfAnEntryOrItsWitnessMakesTheOrderInvalid) {
     Batch batch = original;
     crypto::SealedOrders& orders = batch.body.orders;
     (offset < entry_size ? orders.entries.entries[0][offset] : orders.witnesses[0][offset - entry_size]) ^= 1;
-    EXPECT_FALSE(is_checkable(batch)) << offset;
+    const bool is_padding = offset >= sizeof(crypto::BundleEntry) && offset < entry_size - sizeof(crypto::ActionSlot);
+    EXPECT_EQ(is_checkable(batch), is_padding) << offset;
+    EXPECT_NE(batch.body.compute_digest(), original.body.compute_digest()) << offset;
   }
 }
 
@@ -216,8 +218,9 @@ TEST_F(OrdersTest, WitnessesMatchOnlyIfTheHeaderAndEveryEntryNameThem) {
   const Batch original = *chain.make_block().batches[0].batch;
   const auto match = [&](Batch batch, const KeyRing& keys) {
     batch.header = Hashed(BatchHeader{.epoch = batch.header.epoch, .body = batch.body.compute_digest()});
-    const Bytes sent = encode(Witnesses(batch.body.orders.witnesses).strip_commitments());
-    EXPECT_EQ(sent.size(), 5 + 192);
+    const Bytes sent =
+        encode(Witnesses(batch.body.orders.witnesses).strip_commitments(batch.body.orders.entries.layout));
+    EXPECT_EQ(sent.size(), 26 + 192);
     return match_witnesses(batch, decode<Witnesses>(sent).value(), keys);
   };
   EXPECT_EQ(match(original, chain.keys).value()->items, original.body.orders.witnesses);
@@ -247,13 +250,12 @@ TEST_F(OrdersTest, AMissingKeyIsReportedAndNeverMakesAnEnvelopeInvalid) {
 TEST(Registrations, EachProofOfABlockIsCheckedByItself) {
   ExecutedChain chain;
   for (uint64_t index = 0; index < 40; ++index) {
-    chain.submit_registration(make_trader(index));
-    Action action = decode_action(chain.orders.back().signed_action.action).value();
-    auto& registration = std::get<Register>(action.body);
+    const crypto::TraderKeys trader = make_trader(index);
+    Register registration = chain.make_registration(trader);
     if (index % 4 == 1) registration.possession_proof[0] ^= 1;
     if (index % 4 == 2) registration.keys.viewer_key.fill(0xff);
     if (index % 4 == 3) registration.keys.spend_key.fill(0xff);
-    chain.orders.back().signed_action.action = encode_action(action);
+    chain.submit(chain.sign(trader.account_key, {chain.get_expiry(), registration}));
   }
   chain.run_block();
   for (uint64_t index = 0; index < 40; ++index) {

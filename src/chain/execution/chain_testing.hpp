@@ -6,10 +6,14 @@
 #include <set>
 
 #include "block_io/deposit_seal.hpp"
+#include "crypto/bundle_testing.hpp"
 #include "execution/deposit_tracker.hpp"
 #include "execution/settler.hpp"
 #include "execution/state.hpp"
+#include "protocol/bundle.hpp"
 #include "protocol/chain_testing.hpp"
+#include "protocol/single_action_testing.hpp"
+#include "util/assert.hpp"
 
 namespace tuvalo::execution {
 
@@ -38,14 +42,22 @@ class ExecutedChain : public TestChain {
 
   Expiry get_expiry() const { return {state.get_height() + default_expiry_blocks, UINT64_MAX}; }
 
-  crypto::SignedAction sign(const crypto::SigningKey& key, const Action& action) {
-    return crypto::sign_action(chain_id, key, encode_action(action), random.generate_bytes<16>());
+  crypto::SignedBundle sign(const crypto::SigningKey& key, std::span<const Action> actions, bool is_atomic = false) {
+    return crypto::sign_bundle(chain_id, key, encode_bundle(actions, is_atomic), random.generate_bytes<16>());
+  }
+  crypto::SignedBundle sign(const crypto::SigningKey& key, const Action& action) {
+    return sign(key, std::span(&action, 1));
   }
 
-  OrderId submit(const crypto::SignedAction& action) {
+  // Returns the id of the first action. For a block of a frozen version, the bundle's one action becomes a single
+  // order.
+  OrderId submit(const crypto::SignedBundle& bundle) {
     // The pinned roots of release 0.3.0 depend on the salts, and its chain drew a session key here.
     if (submitted_epochs_.insert(get_epoch()).second) random.generate_bytes<32>();
-    return orders.emplace_back(crypto::make_plain_order(chain_id, action, {})).fingerprint.commitment;
+    if (get_next_version() > last_frozen_version)
+      return orders.emplace_back(crypto::attach_proofs(chain_id, bundle))->fingerprint.commitment;
+    single_orders_.push_back(convert_to_single_order(bundle));
+    return crypto::compute_commitment(chain_id, bundle.salt, bundle.signer, single_orders_.back().action);
   }
   OrderId submit(const crypto::TraderKeys& trader, const AccountOperation& operation) {
     return submit(sign(trader.account_key, {get_expiry(), AccountAction{trader.get_account_id(), operation}}));
@@ -98,13 +110,17 @@ class ExecutedChain : public TestChain {
           {std::make_shared<Batch>(Batch{Hashed(header), {}, std::move(contents)}), std::move(batch_verdict)});
     };
     const EpochKeyPtr key = keys.find_key(key_epoch.value_or(get_epoch()));
-    add_batch(0, orders.empty() ? BatchBody() : key->seal_batch(std::exchange(orders, {})), std::exchange(verdict, {}));
+    BatchBody body = orders.empty() ? BatchBody() : key->seal_batch(std::exchange(orders, {}));
+    if (!single_orders_.empty())
+      body.orders =
+          seal_single_orders(chain_id, key->get_secret(), key->get_epoch().value, std::exchange(single_orders_, {}));
+    add_batch(0, std::move(body), std::exchange(verdict, {}));
     for (Bytes& record : std::exchange(records_, {})) add_batch(full.batches.size(), {{}, {std::move(record)}}, {});
     Block block = start_block(time_ms += 50);
     block.epoch = epoch;
     block.payload.lane_tips = lane_tips;
     block.payload.arrival_ranks = std::exchange(arrival_ranks, {});
-    block.version = state.get_next_epoch() ? state.get_next_epoch()->version : state.get_committee()->get_version();
+    block.version = get_next_version();
     full.block = finish_block(std::move(block));
     return full;
   }
@@ -170,17 +186,21 @@ class ExecutedChain : public TestChain {
   std::vector<Price> prices;        // what validators report, every 20 blocks
   std::set<ValidatorIndex> absent;  // they neither report nor acknowledge keys. Validator 0 proposes every block.
   bool is_dealing = true;
-  ProtocolVersion dealer_version;          // the highest version of the release that deals keys
-  std::vector<crypto::PlainOrder> orders;  // of the next block
-  std::optional<Epoch> key_epoch;          // that `orders` are sealed under; by default, the current one
-  Verdict verdict;                         // on `orders`
-  LaneTips lane_tips;                      // of the next block
-  ArrivalRanks arrival_ranks;              // of the next block
+  ProtocolVersion dealer_version;              // the highest version of the release that deals keys
+  std::vector<crypto::PlainBundlePtr> orders;  // of the next block
+  std::optional<Epoch> key_epoch;              // that `orders` are sealed under; by default, the current one
+  Verdict verdict;                             // on `orders`
+  LaneTips lane_tips;                          // of the next block
+  ArrivalRanks arrival_ranks;                  // of the next block
 
   std::vector<FullBlock> blocks;
   std::vector<BlockResultPtr> results;
 
  private:
+  ProtocolVersion get_next_version() const {
+    return state.get_next_epoch() ? state.get_next_epoch()->version : state.get_committee()->get_version();
+  }
+
   void add_validator_records() {
     const auto pending = state.get_pending_epoch();
     const bool is_unknown_to_dealer = dealer_version <= last_frozen_version &&
@@ -194,6 +214,7 @@ class ExecutedChain : public TestChain {
     }
   }
 
+  std::vector<crypto::SignedAction> single_orders_;
   std::vector<Bytes> records_;
   uint64_t attestation_count_ = 0;
   std::set<Epoch> submitted_epochs_;

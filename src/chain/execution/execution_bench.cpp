@@ -58,7 +58,7 @@ class Workload {
     settler = scenario.has_cold_settler ? decode<Settler>(encode(chain.settler)).value() : chain.settler;
     for (int block = 0; block < timed_block_count; ++block) {
       submit_block();
-      const std::vector<crypto::PlainOrder> orders = chain.orders;
+      const std::vector<crypto::PlainBundlePtr> orders = chain.orders;
       chain.run_block();
       blocks.push_back(split_batches(chain.blocks.back(), orders, scenario.lane_count));
     }
@@ -88,13 +88,15 @@ class Workload {
         const StreamPosition position{
             .id = event.trader, .sequence = ++sequences_[event.trader], .awaited_count = sent_counts[event.trader]++};
         const Action plaintext{chain.get_expiry(), AccountAction{trader.get_account_id(), *action, position}};
-        chain.submit(
-            {encode_action(plaintext), trader.account_key.get_public_key(), {}, chain.random.generate_bytes<16>()});
+        crypto::SignedBundle bundle = encode_bundle(plaintext);
+        bundle.signer = trader.account_key.get_public_key();
+        bundle.salt = chain.random.generate_bytes<16>();
+        chain.submit(bundle);
       }
     }
   }
 
-  FullBlock split_batches(FullBlock block, std::span<const crypto::PlainOrder> orders, size_t lane_count) {
+  FullBlock split_batches(FullBlock block, std::span<const crypto::PlainBundlePtr> orders, size_t lane_count) {
     const EpochKeyPtr key = chain.keys.find_key(block.block->epoch);
     block.batches.erase(block.batches.begin());
     for (size_t lane = 0; lane < lane_count; ++lane) {

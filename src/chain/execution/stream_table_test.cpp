@@ -21,7 +21,7 @@ StreamPosition make_position(uint64_t sequence, bool requires_predecessor = fals
 
 class StreamsTest : public testing::Test {
  protected:
-  crypto::SignedAction sign(const AccountOperation& operation, const StreamPosition& position,
+  crypto::SignedBundle sign(const AccountOperation& operation, const StreamPosition& position,
                             uint64_t expiry_blocks = max_expiry_blocks) {
     return chain.sign(signer, {{chain.state.get_height() + expiry_blocks, UINT64_MAX},
                                AccountAction{alice.get_account_id(), operation, position}});
@@ -69,11 +69,11 @@ TEST_F(StreamsTest, ACancelAllWaitsForTheOrderThatItOvertook) {
 }
 
 TEST_F(StreamsTest, AGapIsSkippedAfterThreeBlocksAndStaysSkippedUntilItsActionExpires) {
-  const crypto::SignedAction late = sign(make_order(1), make_position(1));
+  const crypto::SignedBundle late = sign(make_order(1), make_position(1));
   const OrderId cancel_all = submit(CancelAll{}, make_position(2));
   for (uint64_t block = 0; block < max_stream_wait_blocks; ++block) EXPECT_THAT(run_block(), IsEmpty());
   EXPECT_THAT(run_block(), ElementsAre(cancel_all));
-  chain.run_blocks((decode_expiry(late.action).height - chain.state.get_height()).value - 1);
+  chain.run_blocks((decode_bundle_header(late.header).expiry.height - chain.state.get_height()).value - 1);
   EXPECT_EQ(chain.run_order(chain.submit(late)), "skipped");
   EXPECT_THAT(get_view().open_orders, IsEmpty());
 }
@@ -278,7 +278,7 @@ TEST_F(StreamsTest, ADeferredActionCountsAsAGap) {
 // Copies of three streams' actions are lost, duplicated and delayed at random.
 TEST_F(StreamsTest, RandomDeliveryKeepsTheOrderAndEverySnapshotContinuesIdentically) {
   std::mt19937_64 random(1);
-  std::multimap<uint64_t, crypto::SignedAction> copies;  // by block
+  std::multimap<uint64_t, crypto::SignedBundle> copies;  // by block
   std::map<OrderId, Action> carried;
   std::set<OrderId> answered;
   State follower = chain.state;
@@ -294,7 +294,9 @@ TEST_F(StreamsTest, RandomDeliveryKeepsTheOrderAndEverySnapshotContinuesIdentica
       for (uint64_t copy = random() % 3; copy > 0; --copy) copies.emplace(block + random() % 7, action);
     }
     for (auto [copy, end] = copies.equal_range(block); copy != end; ++copy) {
-      const Action action = decode_action(copy->second.action).value();
+      std::vector<BundledAction> actions;
+      ASSERT_TRUE(decode_bundle(copy->second.get_view(), actions));
+      const Action& action = actions[0].action;
       const OrderId id = chain.submit(copy->second);
       if (action.expiry.height > chain.state.get_height()) carried.emplace(id, action);
     }

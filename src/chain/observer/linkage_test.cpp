@@ -65,11 +65,13 @@ void expect_protection_works(const Samples& published, const Samples& weakened) 
   EXPECT_GT(measure_advantage(weakened), 6);
 }
 
+constexpr size_t max_item_size = 432;
+
 // Each byte, each byte's top bit, the length and the position.
 Bytes describe_item(Bytes bytes, size_t position) {
   const size_t size = bytes.size();
-  bytes.resize(crypto::envelope_size);
-  for (size_t index = 0; index < crypto::envelope_size; ++index) bytes.push_back(bytes[index] >> 7);
+  bytes.resize(max_item_size);
+  for (size_t index = 0; index < max_item_size; ++index) bytes.push_back(bytes[index] >> 7);
   Encoder(bytes).write(static_cast<uint16_t>(size), static_cast<uint16_t>(position));
   return bytes;
 }
@@ -97,6 +99,8 @@ struct SentOrder {
   Bytes plaintext;  // without padding
   crypto::Envelope envelope{};
   Bytes published;  // the sealed entry and witness
+  size_t bundle_size = 0;
+  size_t slot_index = 0;
 };
 
 struct SettledOutput {
@@ -123,37 +127,59 @@ class LinkageTest : public testing::Test {
       traders.push_back(chain.add_trader(index, to_usd(100'000'000)));
       const crypto::EpochPublicKeys keys = *chain.state.get_committee()->get_info().keys;
       sealers.push_back(
-          crypto::EnvelopeSealer::create(chain.chain_id, chain.get_epoch().value, keys, 0, chain.random).value());
+          crypto::EnvelopeSealer::create(chain.chain_id, chain.get_epoch().value, keys, chain.random).value());
     }
     chain.run_blocks(21);
   }
 
-  SentOrder send_order(size_t trader, const TradingAction& trading_action) {
-    const Action action{chain.get_expiry(), AccountAction{traders[trader].get_account_id(), trading_action}};
-    SentOrder order{trader, chain.orders.size(), trading_action.index()};
-    order.plaintext = encode(action);
-    const crypto::SignedAction signed_action = chain.sign(traders[trader].account_key, action);
-    order.envelope = sealers[trader].seal(signed_action);
-    chain.orders.push_back(crypto::make_plain_order(chain.chain_id, signed_action, crypto::get_proof(order.envelope)));
-    return order;
+  std::vector<SentOrder> send_bundle(size_t trader, const std::vector<TradingAction>& trading_actions) {
+    std::vector<Action> actions;
+    for (const TradingAction& trading_action : trading_actions)
+      actions.push_back({chain.get_expiry(), AccountAction{traders[trader].get_account_id(), trading_action}});
+    const crypto::ProvenBundle proven =
+        crypto::prove_bundle(chain.chain_id, prover, chain.sign(traders[trader].account_key, actions));
+    const crypto::Envelope envelope = sealers[trader].seal(proven);
+    const size_t first_position = crypto::count_slots(chain.orders);
+    std::vector<SentOrder> orders;
+    for (size_t index = 0; index < actions.size(); ++index) {
+      orders.push_back({.trader = trader,
+                        .position = first_position + index,
+                        .action_type = trading_actions[index].index(),
+                        .plaintext = encode(actions[index]),
+                        .envelope = envelope,
+                        .bundle_size = actions.size(),
+                        .slot_index = index});
+    }
+    chain.orders.push_back(crypto::make_plain_bundle(chain.chain_id, proven));
+    return orders;
+  }
+  void send_order(size_t trader, const TradingAction& trading_action) { send_bundle(trader, {trading_action}); }
+
+  // Runs a block, and sets the published bytes of `orders`, which it holds.
+  void publish_orders(std::span<SentOrder> orders) {
+    chain.run_block();
+    const crypto::SealedOrders& sealed = chain.blocks.back().batches[0].batch->body.orders;
+    for (SentOrder& order : orders)
+      order.published = encode(sealed.entries.entries[order.position], sealed.witnesses[order.position]);
   }
 
-  std::vector<SentOrder> run_random_orders() {
+  std::vector<SentOrder> run_random_orders(size_t max_bundle_size = 1) {
     std::vector<SentOrder> orders;
-    while (orders.size() < 3000) {
+    for (size_t published_count = 0; published_count < 3000;) {
       const MarketId market = random() % 2;
       const Side side = random() % 2 == 0 ? Side::buy : Side::sell;
-      const PlaceOrder place{orders.size(), market, side, test_price + random() % 10, Size(1 + random() % 9)};
-      orders.push_back(send_order(random() % trader_count,
-                                  random() % 3 == 0 ? TradingAction(CancelOrder{random(), market}) : place));
-      orders.back().market = market;
-      orders.back().side = side;
-      if (orders.size() % 100 != 0) continue;
-      chain.run_block();
-      const crypto::SealedOrders& sealed = chain.blocks.back().batches[0].batch->body.orders;
-      for (SentOrder& order : std::span(orders).last(100)) {
-        order.published = encode(sealed.entries.entries[order.position], sealed.witnesses[order.position]);
+      std::vector<TradingAction> actions(max_bundle_size > 1 ? 1 + random() % max_bundle_size : 1);
+      for (TradingAction& action : actions) {
+        const PlaceOrder place{++order_count, market, side, test_price + random() % 10, Size(1 + random() % 9)};
+        action = random() % 3 == 0 ? TradingAction(CancelOrder{random(), market}) : place;
       }
+      for (SentOrder& order : send_bundle(random() % trader_count, actions)) {
+        order.market = market;
+        order.side = side;
+        orders.push_back(order);
+      }
+      if (orders.size() >= published_count + 100)
+        publish_orders(std::span(orders).subspan(std::exchange(published_count, orders.size())));
     }
     return orders;
   }
@@ -189,6 +215,8 @@ class LinkageTest : public testing::Test {
   }
 
   std::mt19937_64 random{1};
+  crypto::Prover prover{0};
+  ClientOrderId order_count = 0;
   ExecutedChain chain{make_genesis()};
   std::vector<crypto::TraderKeys> traders;
   std::vector<crypto::EnvelopeSealer> sealers;
@@ -215,11 +243,40 @@ TEST_F(LinkageTest, PaddingHidesTheActionTypeAndEncryptionTheMarketAndSide) {
       questions[question].first.push_back({describe_item(encode(order.published), order.position), label});
       questions[question].second.push_back({describe_item(weakened, order.position), label});
     };
-    const Bytes unpadded(order.published.begin(),
-                         order.published.end() - (crypto::action_size - order.plaintext.size()));
+    const Bytes unpadded(order.plaintext.size());
     add_sample("action type", unpadded, order.action_type == 0);
     add_sample("market", order.plaintext, order.market == 0);
     if (order.action_type == 0) add_sample("side", order.plaintext, order.side == Side::buy);
+  }
+  for (const auto& [question, samples] : questions) {
+    SCOPED_TRACE(question);
+    expect_protection_works(samples.first, samples.second);
+  }
+}
+
+// The planted leaks: zeros in place of the padding, and slots that end with their action.
+TEST_F(LinkageTest, PaddingHidesBundlesAndTheKindsOfTheirActions) {
+  std::map<std::string, std::pair<Samples, Samples>> questions;
+  const auto clear_padding = [](const SentOrder& order) {
+    Bytes bytes = order.published;
+    if (order.slot_index > 0) std::fill_n(bytes.begin(), sizeof(crypto::BundleEntry), 0);
+    return bytes;
+  };
+  const std::vector<SentOrder> orders = run_random_orders(4);
+  for (size_t index = 1; index < orders.size(); ++index) {
+    const SentOrder& previous = orders[index - 1];
+    const SentOrder& order = orders[index];
+    const auto add_sample = [&](const std::string& question, const Bytes& weakened, bool label) {
+      questions[question].first.push_back({describe_item(order.published, order.position), label});
+      questions[question].second.push_back({describe_item(weakened, order.position), label});
+    };
+    add_sample("starts a bundle", clear_padding(order), order.slot_index == 0);
+    add_sample("is in a long bundle", clear_padding(order), order.bundle_size > 2);
+    add_sample("action type", Bytes(order.plaintext.size()), order.action_type == 0);
+    const bool is_shared = order.slot_index > 0;
+    questions["shares a bundle"].first.push_back({describe_pair(previous.published, order.published, 1), is_shared});
+    questions["shares a bundle"].second.push_back(
+        {describe_pair(clear_padding(previous), clear_padding(order), 1), is_shared});
   }
   for (const auto& [question, samples] : questions) {
     SCOPED_TRACE(question);
@@ -278,9 +335,10 @@ TEST_F(LinkageTest, PaddingHidesWhetherOrdersFilledFromThePublicAndFromAThirdTra
 // The guesser knows every field but the salt, and has seen the salts of all other updates.
 TEST_F(LinkageTest, GuessingTheContentsOpensNoCommitmentOrLeaf) {
   const Action action{chain.get_expiry(), AccountAction{traders[0].get_account_id(), CancelOrder{1, 0}}};
-  const crypto::SignedAction first = chain.sign(traders[0].account_key, action);
-  const crypto::SignedAction second = chain.sign(traders[0].account_key, action);
-  EXPECT_NE(crypto::compute_commitment(chain.chain_id, first), crypto::compute_commitment(chain.chain_id, second));
+  const crypto::SignedBundle first = chain.sign(traders[0].account_key, action);
+  const crypto::SignedBundle second = chain.sign(traders[0].account_key, action);
+  EXPECT_NE(crypto::compute_commitments(chain.chain_id, first.get_view()),
+            crypto::compute_commitments(chain.chain_id, second.get_view()));
 
   std::vector<std::pair<AccountUpdate, BlockResultPtr>> updates;
   std::set<crypto::Salt> salts{{}, first.salt};

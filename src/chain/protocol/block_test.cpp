@@ -1,12 +1,13 @@
 #include "protocol/block.hpp"
 
 #include <gtest/gtest.h>
+#include "crypto/bundle_testing.hpp"
 
 namespace tuvalo::protocol {
 namespace {
 
 BatchPtr make_batch(const LaneTip& previous) {
-  BatchBody body{crypto::seal_orders({}, 1, std::vector<crypto::PlainOrder>(1))};
+  BatchBody body{crypto::seal_test_bundles(1)};
   const BatchHeader header{Epoch(1), previous.lane, previous.sequence + 1, previous.digest, body.compute_digest()};
   return std::make_shared<Batch>(Batch{Hashed(header), {}, body});
 }

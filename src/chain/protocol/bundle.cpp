@@ -89,8 +89,7 @@ bool is_well_formed(const BundleHeader& header, const crypto::BundleHeaderBytes&
   constexpr size_t atomic_offset = sizeof bytes - 2;
   if (bytes[atomic_offset] > 1 || header.reserved != 0) return false;
   if (header.first_sequence == 0) return header.stream_id == 0 && header.awaited_count == 0;
-  return header.awaited_count < header.first_sequence &&
-         header.first_sequence <= UINT64_MAX - crypto::max_bundle_slot_count;
+  return header.awaited_count < header.first_sequence;
 }
 
 bool decode_actions(const crypto::BundleView& bundle, std::vector<BundledAction>& actions) {
@@ -105,7 +104,7 @@ bool decode_actions(const crypto::BundleView& bundle, std::vector<BundledAction>
     ActionEncoding encoding{};
     slot_count = unpack_action(input, encoding);
     if (slot_count == 0 || !decode_body(encoding, body)) return false;
-    if (stream.requires_predecessor && stream.sequence == 0) return false;
+    if (stream.sequence < header.first_sequence || (stream.requires_predecessor && stream.sequence == 0)) return false;
     if (std::holds_alternative<Register>(body) && (slot_count != bundle.slots.size() || header.account != AccountId{} ||
                                                    stream.sequence != 0 || header.is_atomic))
       return false;

@@ -102,8 +102,10 @@ void CreditLedger::Account::prepay(int64_t action_count, ActionKind kind) {
   prepaid_work += work;
 }
 
-bool CreditLedger::Account::is_within_quota(ActionKind kind) const {
-  return usage + estimate_work(held_count) + 1 <=
+// Half of a bundle must fit. Usage then swings evenly about the quota, so bundles get no higher rate than single
+// orders.
+bool CreditLedger::Account::is_within_quota(ActionKind kind, int64_t order_count) const {
+  return usage + estimate_work(held_count) + static_cast<double>(order_count + 1) / 2 <=
          compute_quota(collateral_usd) * (kind == ActionKind::cancel ? cancel_quota_factor : 1);
 }
 
@@ -263,7 +265,7 @@ std::optional<Denial> CreditLedger::admit_action(Instant now, const AccountId& i
     kind = ActionKind::cancel;
   }
   Account account = load_account(now, id);
-  const bool is_past_quota = !account.is_within_quota(kind);
+  const bool is_past_quota = !account.is_within_quota(kind, order_count);
   const bool is_shared = is_past_quota && (!has_floor(id) || account.floor.is_empty(floor_quota, now));
   if (is_shared && !has_shared_allowance(now, kind, order_count)) return Denial::quota;
   const bool is_paced = grant_.pace && !(is_direct && grant_.pace->is_new);
@@ -277,7 +279,8 @@ std::optional<Denial> CreditLedger::admit_action(Instant now, const AccountId& i
         static_cast<double>(overdraft_count) >= reserves * static_cast<double>(grant_.pace->reserve_count))
       return Denial::capacity;
   }
-  if (is_shared) take_shared_allowance(now, account, order_count);
+  // A registration is one action, whatever its slot count.
+  if (is_shared) take_shared_allowance(now, account, kind == ActionKind::registration ? 1 : order_count);
   if (is_past_quota && !is_shared) account.floor.take(floor_quota, now, order_count);
   account.prepay(order_count, kind);
   store_account(id, account);
@@ -302,7 +305,7 @@ std::optional<Denial> CreditLedger::hold_promise(Instant now, const AccountId& i
                                                  int64_t order_count) {
   Account account = load_account(now, id);
   // Its ingress has another part of the shared allowance, and the block would wait for an order that it refused.
-  if (!account.is_within_quota(kind)) return Denial::quota;
+  if (!account.is_within_quota(kind, order_count)) return Denial::quota;
   if (grant_.bottleneck) {
     const bool has_grace = account.carried_count + static_cast<double>(account.held_count) <
                            promise_grace_ratio * get_fair_share(now, account) / account.work_per_action;

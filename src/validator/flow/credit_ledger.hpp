@@ -44,8 +44,8 @@ class CreditLedger {
   void load_collateral(protocol::Height height, std::span<const execution::AccountActivity> funded_accounts);
   void charge_block(Instant now, protocol::Height height, std::span<const execution::AccountActivity> activities);
 
-  // Returns nothing, and charges the account and the lane, if a bundle of `order_count` slots may enter the lane. It
-  // may if its first order could, and the others leave a debt, so a bundle is never too large for a funded account.
+  // Returns nothing, and charges the account and the lane, if a bundle of `order_count` slots may enter the lane. A
+  // bundle may overdraw a limit and leave a debt, so none is too large for an account that has a floor.
   [[nodiscard]] std::optional<Denial> admit_action(Instant now, const protocol::AccountId& id, ActionKind kind,
                                                    bool is_direct = false, int64_t order_count = 1);
   // Whether the account has ever had collateral.
@@ -95,7 +95,7 @@ class CreditLedger {
     double estimate_work(int64_t action_count) const;
     void decay(Instant now);
     void prepay(int64_t action_count, ActionKind kind);
-    bool is_within_quota(ActionKind kind) const;
+    bool is_within_quota(ActionKind kind, int64_t order_count = 1) const;
   };
 
   Account load_account(Instant now, const protocol::AccountId& id) const;

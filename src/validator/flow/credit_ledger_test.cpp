@@ -246,14 +246,51 @@ TEST_F(CreditLedgerTest, TwoCancelAllsDoNotSetThePriceOfLaterQuotes) {
 TEST_F(CreditLedgerTest, ATradeKeyCannotUseUpTheCreditOfItsRevocation) {
   const protocol::PublicKey account_key = crypto::hash_encoded("test/account", size_t{0});
   const protocol::PublicKey trade_key = crypto::hash_encoded("test/trade-key", 0);
-  const protocol::Action revocation{{}, protocol::AccountAction{make_id(0), protocol::RevokeKey{trade_key}}};
+  const std::array revocation{
+      protocol::BundledAction{{{}, protocol::AccountAction{make_id(0), protocol::RevokeKey{trade_key}}}}};
   charge_block({{make_id(0), make_usd(5)}});
-  for (const ActionKind kind : {ActionKind::cancel, classify_action(revocation, trade_key)}) {
+  for (const ActionKind kind : {ActionKind::cancel, classify_bundle(revocation, trade_key)}) {
     std::optional<Denial> denial;
     while (!denial) denial = ledgers[0].admit_action(now, make_id(0), kind);
   }
   for (int key_index = 0; key_index < 16; ++key_index)
-    EXPECT_EQ(ledgers[0].admit_action(now, make_id(0), classify_action(revocation, account_key)), std::nullopt);
+    EXPECT_EQ(ledgers[0].admit_action(now, make_id(0), classify_bundle(revocation, account_key)), std::nullopt);
+}
+
+TEST_F(CreditLedgerTest, ABundleHasTheFirstClaimOnlyIfEveryActionLowersRisk) {
+  const auto classify = [](const std::vector<protocol::AccountOperation>& operations) {
+    std::vector<protocol::BundledAction> actions;
+    actions.reserve(operations.size());
+    for (const auto& operation : operations) actions.push_back({{{}, protocol::AccountAction{make_id(0), operation}}});
+    return classify_bundle(actions, crypto::hash_encoded("test/account", size_t{0}));
+  };
+  EXPECT_EQ(classify({protocol::CancelOrder{}, protocol::CancelAll{}}), ActionKind::cancel);
+  EXPECT_EQ(classify({protocol::CancelOrder{}, protocol::PlaceOrder{}}), ActionKind::order);
+  EXPECT_EQ(classify({protocol::RevokeKey{}, protocol::RevokeKey{}}), ActionKind::cancel);
+}
+
+TEST_F(CreditLedgerTest, BundlesGetNoHigherRateThanSingleOrders) {
+  charge_block({{make_id(0), make_usd(10)}, {make_id(1), make_usd(10)}});
+  std::array<int64_t, 2> admitted_counts{};
+  for (const Instant end_time = now + 100s; now < end_time; now += 1ms) {
+    for (const size_t index : {0, 1}) {
+      const int64_t order_count = index == 0 ? 1 : 128;
+      if (!ledgers[index].admit_action(now, make_id(index), ActionKind::order, false, order_count))
+        admitted_counts[index] += order_count;
+    }
+  }
+  EXPECT_LT(admitted_counts[1], admitted_counts[0] * 21 / 20);
+  EXPECT_GT(admitted_counts[1], admitted_counts[0] * 4 / 5);
+}
+
+TEST_F(CreditLedgerTest, AnUnfundedAccountsBundleLeavesTheAllowanceOfRegistrations) {
+  grant.lane_count = 21;
+  ledgers[0].set_grant(grant);
+  EXPECT_EQ(ledgers[0].admit_action(now, make_id(0), ActionKind::order, false, 128), Denial::quota);
+  int admitted_count = 0;
+  while (!ledgers[0].admit_action(now, make_id(0), ActionKind::order, false, 14)) ++admitted_count;
+  EXPECT_EQ(admitted_count, 3);
+  EXPECT_EQ(ledgers[0].admit_action(now, make_id(1), ActionKind::registration, false, 3), std::nullopt);
 }
 
 }  // namespace

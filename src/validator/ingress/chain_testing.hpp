@@ -7,6 +7,7 @@
 #include "ingress/ingress.hpp"
 #include "ingress/virtual_loop_testing.hpp"
 #include "protocol/chain_testing.hpp"
+#include "util/assert.hpp"
 
 namespace tuvalo::ingress {
 
@@ -45,8 +46,9 @@ class ScriptedChain : public protocol::TestChain {
     // The scripted leaders carry nothing.
     void track_promises(promises::PromisedOrders promised) override {
       for (const promises::PromisedBundle& order : promised.requests | std::views::join) {
-        promised_orders.push_back(order.order.fingerprint.commitment);
-        if (returns_credits) ingress->return_credits(std::array{promises::CreditReturn{order.payer, 1}});
+        promised_orders.push_back(order.plain->fingerprint.commitment);
+        if (returns_credits)
+          ingress->return_credits(std::array{promises::CreditReturn{order.payer, order.get_order_count()}});
       }
     }
     void add_certificate(const protocol::ResultCertificate& certificate) override {

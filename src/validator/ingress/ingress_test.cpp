@@ -41,7 +41,7 @@ TEST_F(IngressTest, SendsOneMessagePerBatchAndPerBlockAndOnlyToTheOwner) {
   trader.log_in();
   other.log_in();
   Submit submit;
-  for (int i = 0; i < 250; ++i) submit.envelopes.push_back(trader.sealer.seal(trader.sign()));
+  for (int i = 0; i < 250; ++i) submit.envelopes.push_back(trader.sealer.seal(trader.prove(trader.sign())));
   trader.send(submit);
   const auto updates = trader.collect<ProvenUpdates>(500ms);
   ASSERT_THAT(updates, SizeIs(1));
@@ -215,18 +215,61 @@ TEST_F(IngressTest, RefusesBadActionsByName) {
   trader.log_in();
   trader.submit(trader.sign(PlaceOrder{}, 0));
   trader.submit(trader.sign(PlaceOrder{}, 100));
-  crypto::ActionBytes garbage;
-  garbage.fill(0xff);
-  trader.submit(crypto::sign_action(chain.chain_id, trader.key, garbage, {}));
+  crypto::SignedBundle garbage = trader.sign();
+  garbage.slots[0].fill(0xff);
+  trader.submit(crypto::sign_bundle(chain.chain_id, trader.key, garbage, {}));
   EXPECT_THAT(trader.collect_refusals(), ElementsAre(AdmissionRefusal::expired, AdmissionRefusal::expiry_too_far,
                                                      AdmissionRefusal::malformed_action));
   EXPECT_THAT(validator.batch_sizes, IsEmpty());
 }
 
+TEST_F(IngressTest, ABundleIsAdmittedPromisedAndRefusedWhole) {
+  trader.log_in();
+  trader.submit(trader.sign(PlaceOrder{}, 8, crypto::max_bundle_slot_count));
+  const crypto::SignedBundle expired = trader.sign(PlaceOrder{}, 0, 5);
+  trader.submit(expired);
+  EXPECT_THAT(trader.collect<Preconfirmation>().at(0).orders, SizeIs(1));
+  const std::vector<RefusedOrder> refused = trader.collect<Refusals>(100ms).at(0).orders;
+  ASSERT_THAT(refused, SizeIs(1));
+  EXPECT_EQ(refused[0].order_id, crypto::compute_commitments(chain.chain_id, expired.get_view())[0]);
+  EXPECT_THAT(chain.executed_orders, SizeIs(crypto::max_bundle_slot_count));
+  EXPECT_EQ(validator.ingress->get_statistics().preconfirmed_count, crypto::max_bundle_slot_count);
+}
+
+TEST_F(IngressTest, ABadProofInALaterSlotCutsOffTheSenderOfItsBundle) {
+  RawTrader honest(chain, 1);
+  trader.log_in();
+  honest.log_in();
+  crypto::ProvenBundle forged = trader.prove(trader.sign(PlaceOrder{}, 8, 3));
+  forged.proofs.back()[0] ^= 1;
+  honest.submit(honest.sign(PlaceOrder{}, 8, 2), 2);
+  trader.send(Submit{{trader.sealer.seal(forged)}});
+  honest.submit(honest.sign(PlaceOrder{}, 8, 4));
+  EXPECT_EQ(trader.get_disconnect_reason(100ms), "invalid_proof_or_signature");
+  EXPECT_EQ(honest.get_disconnect_reason(), "none");
+  EXPECT_THAT(chain.executed_orders, SizeIs(6));
+}
+
+TEST_F(IngressTest, AMessageHasALimitOfSlots) {
+  trader.log_in();
+  trader.send(Submit{std::vector(5, trader.sealer.seal(trader.prove(trader.sign(PlaceOrder{}, 8, 103))))});
+  EXPECT_EQ(trader.get_disconnect_reason(), "limit_exceeded");
+  EXPECT_THAT(validator.batch_sizes, IsEmpty());
+}
+
+TEST_F(IngressTest, ALeaderPromisesNoBundleThatLacksAProof) {
+  trader.log_in();
+  crypto::ProvenBundle proven = trader.prove(trader.sign(PlaceOrder{}, 8, 3));
+  proven.proofs.pop_back();
+  trader.send(PromiseRequest{{proven}});
+  EXPECT_EQ(trader.get_disconnect_reason(), "malformed_message");
+  EXPECT_THAT(validator.promised_orders, IsEmpty());
+}
+
 TEST_F(IngressTest, AdmitsNothingAfterAnEnvelopeThatDoesNotDecrypt) {
   trader.log_in();
   Submit submit;
-  for (int i = 0; i < 3; ++i) submit.envelopes.push_back(trader.sealer.seal(trader.sign()));
+  for (int i = 0; i < 3; ++i) submit.envelopes.push_back(trader.sealer.seal(trader.prove(trader.sign())));
   submit.envelopes[1][100] ^= 1;
   trader.send(submit);
   EXPECT_EQ(trader.get_disconnect_reason(), "invalid_envelope");
@@ -248,7 +291,7 @@ TEST_F(IngressTest, CutsOffOnlyTheSessionThatSentABadSignature) {
   RawTrader honest(chain, 1);
   trader.log_in();
   honest.log_in();
-  crypto::SignedAction forged = trader.sign();
+  crypto::SignedBundle forged = trader.sign();
   forged.signature[0] ^= 1;
   honest.submit(honest.sign());
   trader.submit(forged);
@@ -301,7 +344,7 @@ TEST_F(IngressTest, UnderPressureOnlyAnAccountAboveItsShareLosesTheDirectPath) {
   for (RawTrader* sender : {&trader, &other}) {
     const PromiseRequest request = sender->make_promise_request(1);
     sender->send(request);
-    sender->send(Submit{{sender->sealer.seal(request.orders[0].first)}, false});
+    sender->send(Submit{{sender->sealer.seal(sender->prove(request.bundles[0].bundle))}, false});
   }
   validator.returns_credits = false;
   for (int count = 0; count < 2; ++count) trader.send(trader.make_promise_request(200));
@@ -339,7 +382,7 @@ TEST_F(IngressTest, MutatedFramesHarmNoOtherConnection) {
     RawTrader sender(chain, index);
     sender.log_in();
     const std::array<TraderMessage, 9> messages{sender.make_login_request(),
-                                                Submit{{sender.sealer.seal(sender.sign())}},
+                                                Submit{{sender.sealer.seal(sender.prove(sender.sign()))}},
                                                 StatusRequest{},
                                                 UpdatesRequest{sender.account},
                                                 DropRequest{1, chain.get_epoch(), Height(1), {sender.account}},

@@ -1,6 +1,7 @@
 // When a leader sends the pre-confirmations that it signs.
 #include <gmock/gmock.h>
 
+#include "crypto/bundle_testing.hpp"
 #include "ingress/raw_trader_testing.hpp"
 
 namespace tuvalo::ingress {
@@ -56,15 +57,13 @@ class OvertakenActionTest : public testing::Test {
   execution::StreamGap make_gap(uint64_t end_sequence) const {
     return {trader.account, trader.key.get_public_key(), stream_id, end_sequence};
   }
-  crypto::SignedAction sign_action(uint64_t sequence, const TradingAction& operation = PlaceOrder{}) const {
+  crypto::SignedBundle sign_action(uint64_t sequence, const TradingAction& operation = PlaceOrder{}) const {
     const Action action{{chain.get_height() + 30, UINT64_MAX},
                         AccountAction{trader.account, operation, {stream_id, sequence}}};
-    return crypto::sign_action(chain.chain_id, trader.key, encode_action(action), {});
+    return crypto::sign_bundle(chain.chain_id, trader.key, encode_bundle(action), {});
   }
   void request_promise(uint64_t sequence, const TradingAction& operation = PlaceOrder{}) const {
-    PromiseRequest request;
-    request.orders.emplace_back(sign_action(sequence, operation), crypto::Proof{});
-    trader.send(request);
+    trader.send(PromiseRequest{{trader.prove(sign_action(sequence, operation))}});
   }
   size_t count_promises() { return trader.collect<Preconfirmation>().size(); }
 
@@ -129,7 +128,7 @@ TEST_F(OvertakenActionTest, TheActionsOfAFinalBlockStandInUntilItExecutes) {
   const Epoch epoch = chain.get_epoch();
   const auto keys = execution::KeyRing(chain.chain_id).with_secret(epoch, chain.get_secret(epoch));
   const BatchBody body =
-      keys.find_key(epoch)->seal_batch(std::array{crypto::make_plain_order(chain.chain_id, sign_action(2), {})});
+      keys.find_key(epoch)->seal_batch(std::array{crypto::attach_proofs(chain.chain_id, sign_action(2))});
   const auto batch = std::make_shared<const Batch>(Batch{Hashed(BatchHeader{.epoch = epoch}), {}, body});
   reserve_block(5);
   leader.set_possible_gaps(Height(1), promises::find_possible_gaps(std::array{VerifiedBatch{batch}}, keys));

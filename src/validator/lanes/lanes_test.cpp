@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "crypto/bundle_testing.hpp"
 #include "protocol/committee_testing.hpp"
 #include "protocol/limits.hpp"
 #include "util/overloaded.hpp"
@@ -39,8 +40,7 @@ class LanesTest : public testing::Test {
   }
 
   static protocol::BatchBody make_body(uint64_t token, size_t order_count = 1) {
-    return {
-        crypto::seal_orders({}, 1, std::vector<crypto::PlainOrder>(order_count, {{{static_cast<uint8_t>(token)}}}))};
+    return {crypto::seal_test_bundles(order_count, static_cast<uint8_t>(token))};
   }
 
   void submit(ValidatorIndex lane, uint64_t token, size_t order_count = 1) {
@@ -314,7 +314,7 @@ TEST_F(LanesTest, LaneWithABadSignatureCostsALeaderOneProposalAtMost) {
   const auto request_promise = [this](const BatchPtr& batch, bool is_signed) {
     const auto sent = std::make_shared<protocol::Batch>(*batch);
     if (!is_signed) sent->signature = {};
-    inject_message(0, 1, BatchMessage{sent});
+    inject_message(0, 1, BatchMessage{BatchPtr(sent)});
     inject_message(0, 1, TipAnnouncement{batch->get_tip()});
   };
   const BatchPtr first = sign_batch(0, {});

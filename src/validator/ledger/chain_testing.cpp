@@ -1,6 +1,8 @@
 #include "ledger/chain_testing.hpp"
 
+#include "crypto/bundle_testing.hpp"
 #include "protocol/limits.hpp"
+#include "protocol/single_action_testing.hpp"
 #include "storage/storage_testing.hpp"
 
 namespace tuvalo::ledger {
@@ -17,6 +19,14 @@ Genesis make_genesis(uint64_t epoch_blocks) {
   genesis.snapshot_blocks = TradingChain::snapshot_blocks;
   genesis.parameters.epoch_blocks = epoch_blocks;
   return genesis;
+}
+
+crypto::SealedOrders seal_orders(const ChainId& chain_id, const execution::EpochKey& key, ProtocolVersion version,
+                                 std::span<const crypto::PlainBundlePtr> bundles) {
+  if (version > last_frozen_version) return key.seal_batch(bundles).orders;
+  std::vector<crypto::SignedAction> orders;
+  for (const crypto::PlainBundlePtr& plain : bundles) orders.push_back(convert_to_single_order(plain->bundle));
+  return seal_single_orders(chain_id, key.get_secret(), key.get_epoch().value, orders);
 }
 
 }  // namespace
@@ -44,11 +54,11 @@ void TradingChain::add_block(size_t extra_order_count) {
 
   std::vector<BatchBody> bodies(1);
   if (state_.get_pending_epoch()) bodies[0].records.push_back(make_key_announcement(*state_.get_pending_epoch()));
-  const std::vector<crypto::PlainOrder> orders = make_orders(block, extra_order_count);
+  const std::vector<crypto::PlainBundlePtr> orders = make_orders(block, extra_order_count);
   for (size_t offset = 0; offset < orders.size(); offset += batch_order_count) {
     if (offset > 0) bodies.emplace_back();
     const auto part = std::span(orders).subspan(offset, std::min(batch_order_count, orders.size() - offset));
-    bodies.back().orders = epoch_keys.find_key(block.epoch)->seal_batch(part).orders;
+    bodies.back().orders = seal_orders(chain_id, *epoch_keys.find_key(block.epoch), block.version, part);
   }
   std::vector<VerifiedBatch> batches;
   batches.reserve(bodies.size());
@@ -87,17 +97,16 @@ Bytes TradingChain::make_key_announcement(const PendingEpoch& pending) {
 }
 
 // They are unsigned, because execution takes signatures on the verdict's word.
-std::vector<crypto::PlainOrder> TradingChain::make_orders(const Block& block, size_t extra_order_count) {
+std::vector<crypto::PlainBundlePtr> TradingChain::make_orders(const Block& block, size_t extra_order_count) {
   const execution::EpochKeyPtr key = epoch_keys.find_key(block.epoch);
   if (key == nullptr) return {};
   const crypto::EpochPublicKeys public_keys = key->get_secret().derive_public_keys();
-  std::vector<crypto::PlainOrder> orders;
+  std::vector<crypto::PlainBundlePtr> orders;
   const auto add_order = [&](size_t trader_index, const ActionBody& body) {
-    const crypto::SignedAction action{encode_action({{block.height, UINT64_MAX}, body}),
-                                      traders_[trader_index].account_key.get_public_key(),
-                                      {},
-                                      random_.generate_bytes<16>()};
-    orders.push_back(crypto::make_plain_order(chain_id, action, {}));
+    crypto::SignedBundle bundle = encode_bundle({{block.height, UINT64_MAX}, body});
+    bundle.signer = traders_[trader_index].account_key.get_public_key();
+    bundle.salt = random_.generate_bytes<16>();
+    orders.push_back(crypto::attach_proofs(chain_id, bundle));
   };
   const auto add_cancel = [&](size_t trader_index) {
     add_order(trader_index, AccountAction{get_account_id(trader_index), CancelOrder{random_.generate_u64()}});

@@ -34,7 +34,7 @@ class TradingChain : public protocol::TestChain {
 
  private:
   Bytes make_key_announcement(const protocol::PendingEpoch& pending);
-  std::vector<crypto::PlainOrder> make_orders(const protocol::Block& block, size_t extra_order_count);
+  std::vector<crypto::PlainBundlePtr> make_orders(const protocol::Block& block, size_t extra_order_count);
 
   protocol::ProtocolVersion version_;
   crypto::SeededRandom random_{1};

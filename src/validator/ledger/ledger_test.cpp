@@ -226,8 +226,8 @@ TEST_F(LedgerTest, LeavesOutlastPrunedBodiesAndARestart) {
   std::vector<LeafPrefix> expected;
   for (const auto& [batch, verdict] : chain.get_block(height).batches) {
     const auto key = chain.epoch_keys.find_key(Epoch(batch->body.orders.entries.key_epoch));
-    const auto orders = key->open_batch(*batch);
-    for (const auto& order : *orders) expected.push_back(get_leaf_prefix(compute_promise_leaf(order->fingerprint)));
+    for (const crypto::OrderFingerprint& fingerprint : key->decrypt_batch(batch->body).list_fingerprints())
+      expected.push_back(get_leaf_prefix(compute_promise_leaf(fingerprint)));
   }
   ASSERT_GE(expected.size(), 40);
   EXPECT_EQ(validator.ledger->get_leaf_store().get_leaves(height).value(), expected);

@@ -34,16 +34,14 @@ class CheckDispatcherTest : public testing::Test {
   // Of every four items, the second has a bad proof and the third a bad signature.
   CheckDispatcherTest() {
     const crypto::Hash chain_id{1};
-    const auto secret = crypto::EpochSecret::generate(random);
     const auto key = crypto::SigningKey::from_seed({3});
-    auto sealer =
-        crypto::EnvelopeSealer::create(chain_id, 1, secret.derive_public_keys(), proof_iteration_count, random).value();
+    const crypto::Prover prover(proof_iteration_count);
     for (size_t index = 0; index < 20; ++index) {
-      const auto action = crypto::sign_action(chain_id, key, {}, random.generate_bytes<16>());
-      crypto::VerificationItem& item = items.emplace_back(crypto::make_verification_item(
-          crypto::make_plain_order(chain_id, action, crypto::get_proof(sealer.seal(action)))));
+      const auto bundle = crypto::sign_bundle(chain_id, key, {.slots = {{}}}, random.generate_bytes<16>());
+      const auto plain = crypto::make_plain_bundle(chain_id, crypto::prove_bundle(chain_id, prover, bundle));
+      crypto::VerificationItem& item = items.emplace_back(crypto::make_verification_items(*plain)[0]);
       if (index % 4 == 1) item.proof[0] ^= 1;
-      if (index % 4 == 2) item.signature[40] ^= 1;
+      if (index % 4 == 2) item.authorization->signature[40] ^= 1;
       expected_flags.push_back(index % 4 == 0 || index % 4 == 3 ? 1 : 0);
     }
   }

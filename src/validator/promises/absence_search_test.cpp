@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "crypto/bundle_testing.hpp"
 #include "promises/absence_queue.hpp"
 #include "promises/promise_signer.hpp"
 #include "protocol/limits.hpp"
@@ -24,8 +25,8 @@ CommitteePtr make_committee(Epoch epoch) {
   return Committee::create(chain_id, info).value();
 }
 
-crypto::PlainOrder make_order(uint8_t number, uint8_t witness = 0) {
-  return crypto::make_plain_order(chain_id, {.action = {number}}, {witness});
+crypto::PlainBundlePtr make_order(uint8_t number, uint8_t witness = 0) {
+  return crypto::make_test_bundle(number, 2, {witness}, chain_id);
 }
 
 // The block at height h is of round 2h.
@@ -34,7 +35,7 @@ class AbsenceSearchTest : public testing::Test {
   static Epoch get_epoch(uint64_t height) { return Epoch(height < second_epoch_height ? 1 : 2); }
 
   // Appends empty blocks, and then one at `height` that carries `orders` under the key of epoch 1.
-  void add_blocks(uint64_t height, const std::vector<crypto::PlainOrder>& orders = {}) {
+  void add_blocks(uint64_t height, const std::vector<crypto::PlainBundlePtr>& orders = {}) {
     for (uint64_t next = blocks.size() + 1; next <= height; ++next) {
       FullBlock& full = blocks.emplace_back();
       if (next == height && !orders.empty()) {
@@ -53,10 +54,10 @@ class AbsenceSearchTest : public testing::Test {
     }
   }
 
-  PromisedLeaves sign_promise(uint64_t round, const std::vector<crypto::PlainOrder>& orders) const {
+  PromisedLeaves sign_promise(uint64_t round, const std::vector<crypto::PlainBundlePtr>& orders) const {
     PromiseSigner signer({{get_epoch(round / 2), Round(round)}, make_key(committee->get_leader(Round(round)))});
     const auto draft = signer.add_orders(0, 1, {{make_order(99)}});
-    for (const crypto::PlainOrder& order : orders) signer.add_orders(0, 2, {{order}});
+    for (const crypto::PlainBundlePtr& order : orders) signer.add_orders(0, 2, {{order}});
     return std::move(*draft).sign_promise(chain_id).back().preconfirmation.compute_leaves();
   }
 
@@ -71,7 +72,7 @@ class AbsenceSearchTest : public testing::Test {
                              {Height(blocks.size()), read_block, read_full_block, keys, read_leaves}, request);
   }
 
-  AbsenceFinding get_finding(uint64_t height, const crypto::PlainOrder& order) const {
+  AbsenceFinding get_finding(uint64_t height, const crypto::PlainBundlePtr& order) const {
     return search(sign_promise(2 * height, {order})).finding;
   }
 
@@ -116,7 +117,7 @@ TEST_F(AbsenceSearchTest, StoredLeavesStandInForAPrunedBatch) {
   add_blocks(5, {make_order(2)});
   add_blocks(9);
   blocks[4].batches.clear();
-  stored_leaves[5] = {get_leaf_prefix(compute_promise_leaf(make_order(2).fingerprint))};
+  stored_leaves[5] = {get_leaf_prefix(compute_promise_leaf(make_order(2)->fingerprint))};
   EXPECT_EQ(get_finding(9, make_order(1)), AbsenceFinding::broken);
   EXPECT_EQ(get_finding(9, make_order(2)), AbsenceFinding::kept);
 }
@@ -141,7 +142,7 @@ TEST_F(AbsenceSearchTest, EvidenceHoldsOnlyTheFirstAbsentLeaf) {
   EXPECT_FALSE(assemble_broken_promise(*committee, request, replies));
   replies[1].signature = make_key(1).sign(compute_signing_hash(chain_id, reply.statement));
   const BrokenPromise evidence = assemble_broken_promise(*committee, request, replies).value();
-  EXPECT_EQ(evidence.promised.leaves, std::vector{compute_promise_leaf(make_order(3).fingerprint)});
+  EXPECT_EQ(evidence.promised.leaves, std::vector{compute_promise_leaf(make_order(3)->fingerprint)});
   EXPECT_TRUE(evidence.promised.is_under_root());
 }
 

@@ -1,12 +1,13 @@
 #include "promises/promise_tracker.hpp"
 
 #include <gmock/gmock.h>
+#include "crypto/bundle_testing.hpp"
 
 namespace tuvalo::promises {
 namespace {
 
 using namespace protocol;
-using crypto::PlainOrder;
+using crypto::PlainBundlePtr;
 using testing::ElementsAre;
 using testing::IsEmpty;
 
@@ -14,20 +15,20 @@ class PromiseTrackerTest : public testing::Test {
  protected:
   PromiseTrackerTest() { tracker.set_keys(keys); }
 
-  static PlainOrder make_order(uint8_t id, const crypto::Proof& proof = {}) {
-    return crypto::make_plain_order({1}, {.salt = {id}}, proof);
+  static PlainBundlePtr make_order(uint8_t id, const crypto::Proof& proof = {}) {
+    return crypto::make_test_bundle(id, 1, proof, {1});
   }
-  void promise(const PlainOrder& order) { tracker.on_promised({slot, {{{order, {7}, now += 1ms}}}}); }
+  void promise(const PlainBundlePtr& order) { tracker.on_promised({slot, {{{order, {7}, now += 1ms}}}}); }
   BatchPtr receive_body(BatchBody body) {
     const Hashed header(BatchHeader{slot.epoch, 0, ++batch_count, {}, body.compute_digest()});
     auto batch = std::make_shared<const Batch>(Batch{header, {}, std::move(body)});
     tracker.on_batch(now += 1ms, batch);
     return batch;
   }
-  BatchPtr receive_batch(const std::vector<PlainOrder>& orders, Epoch key_epoch = Epoch(2)) {
+  BatchPtr receive_batch(const std::vector<PlainBundlePtr>& orders, Epoch key_epoch = Epoch(2)) {
     return receive_body(keys.find_key(key_epoch)->seal_batch(orders));
   }
-  std::vector<PlainOrder> find_uncarried(const std::vector<BatchPtr>& batches, uint64_t height = 11) const {
+  std::vector<PlainBundlePtr> find_uncarried(const std::vector<BatchPtr>& batches, uint64_t height = 11) const {
     return tracker.find_uncarried_orders(slot, Height(height), batches);
   }
   int64_t take_credit_count(bool is_carried) {
@@ -44,8 +45,8 @@ class PromiseTrackerTest : public testing::Test {
   PromiseTracker tracker{Height(10)};
   Instant now{1h};
   uint64_t batch_count = 0;
-  PlainOrder first = make_order(1);
-  PlainOrder second = make_order(2);
+  PlainBundlePtr first = make_order(1);
+  PlainBundlePtr second = make_order(2);
 };
 
 TEST_F(PromiseTrackerTest, ACopyInALaneKeepsThePromiseWhicheverComesFirst) {
@@ -58,6 +59,18 @@ TEST_F(PromiseTrackerTest, ACopyInALaneKeepsThePromiseWhicheverComesFirst) {
   EXPECT_TRUE(tracker.are_all_in_lanes(slot));
   EXPECT_THAT(find_uncarried({early, late}), IsEmpty());
   EXPECT_EQ(take_credit_count(false), 3);
+}
+
+TEST_F(PromiseTrackerTest, ABundleCountsItsSlotsAndGivesThemOneRank) {
+  const PlainBundlePtr early = crypto::make_test_bundle(3, 3);
+  const PlainBundlePtr late = crypto::make_test_bundle(4, 2);
+  promise(early);
+  promise(late);
+  EXPECT_EQ(tracker.get_missing_count(slot), 5);
+  const std::array batches{VerifiedBatch{receive_batch({first, late, early})}};
+  EXPECT_EQ(take_credit_count(false), 5);
+  EXPECT_THAT(tracker.rank_orders(slot, now, nullptr, batches).carried.expand(6),
+              ElementsAre(254, 252, 252, 250, 250, 250));
 }
 
 TEST_F(PromiseTrackerTest, ABatchThatTheBlockDoesNotReachKeepsNoPromise) {
@@ -77,8 +90,8 @@ TEST_F(PromiseTrackerTest, ACopyThatCannotExecuteKeepsNoPromise) {
 }
 
 TEST_F(PromiseTrackerTest, AForgedEntryThatComesFirstDoesNotHideThePromisedOne) {
-  PlainOrder forged = first;
-  forged.signed_action.action[0] ^= 1;
+  const auto forged = std::make_shared<crypto::PlainBundle>(*first);
+  forged->bundle.slots[0][0] ^= 1;
   const BatchPtr early = receive_batch({forged});
   promise(first);
   EXPECT_THAT(find_uncarried({early}), ElementsAre(first));

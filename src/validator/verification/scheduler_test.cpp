@@ -4,6 +4,7 @@
 
 #include <numeric>
 
+#include "crypto/bundle_testing.hpp"
 #include "protocol/committee_testing.hpp"
 
 namespace tuvalo::verification {
@@ -13,7 +14,7 @@ using protocol::ValidatorIndex;
 using protocol::Verdict;
 
 protocol::BatchPtr make_batch(uint64_t sequence) {
-  protocol::BatchBody body{crypto::seal_orders({}, 1, std::vector<crypto::PlainOrder>(2))};
+  protocol::BatchBody body{crypto::seal_test_bundles(2)};
   const protocol::BatchHeader header{protocol::Epoch(1), 1, sequence, {}, body.compute_digest()};
   return std::make_shared<protocol::Batch>(protocol::Batch{protocol::Hashed(header), {}, body});
 }

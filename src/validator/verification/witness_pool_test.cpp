@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "crypto/bundle_testing.hpp"
 #include "protocol/committee_testing.hpp"
 
 namespace tuvalo::verification {
@@ -53,7 +54,7 @@ class WitnessPoolTest : public testing::Test {
   protocol::TestCommittee validators{std::vector<uint64_t>(21, 1)};
   Ranking ranking{validators.committee, 0};
   WitnessPool pool{ranking};
-  protocol::BatchBody body{crypto::seal_orders({}, 1, std::vector<crypto::PlainOrder>(2))};
+  protocol::BatchBody body{crypto::seal_test_bundles(2)};
   protocol::WitnessesPtr witnesses = std::make_shared<protocol::Witnesses>(body.orders.witnesses);
   protocol::BlockPtr block = protocol::make_genesis_block({});
   protocol::LaneTip tip{1};
@@ -134,7 +135,8 @@ TEST_F(WitnessPoolTest, AGuardFetchesBeforeTheRoundTimesOutWhileTheNetworkDelayK
 TEST_F(WitnessPoolTest, WitnessesThatMissTheirEntriesAreNeitherProposedNorFetchedAgain) {
   const BatchPtr batch = make_batch();
   pool.on_batch(now, batch);
-  pool.on_witnesses_pushed(batch->header.hash, std::make_shared<protocol::Witnesses>(witnesses->strip_commitments()));
+  pool.on_witnesses_pushed(batch->header.hash, std::make_shared<protocol::Witnesses>(
+                                                   witnesses->strip_commitments(batch->body.orders.entries.layout)));
   pool.fetch_witnesses(batch->header.hash);
   pool.on_match_failed(take_commands<MatchWitnesses>().at(0));
   ASSERT_EQ(take_request(), 1);
