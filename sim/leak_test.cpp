@@ -27,6 +27,7 @@ struct Burst {
   size_t trader_index = 0;
   uint64_t order_count = 0;
   uint64_t live_count = 0;
+  uint64_t bundle_size = 1;
 };
 using Script = std::function<ScriptedAction(uint64_t index)>;
 // By the host and the name of the file, or by the host, the endpoint and the line of its reply.
@@ -146,13 +147,13 @@ class ScriptedRun final : client::Listener {
 
   void submit_burst(const Burst& burst) {
     const crypto::TraderKeys& trader = traders_[burst.trader_index];
-    for (uint64_t index = 0; index < burst.order_count; ++index) {
+    for (uint64_t index = 0; index < burst.order_count; index += burst.bundle_size) {
       const Expiry expiry{client_->get_status().height + max_expiry_blocks, index < burst.live_count ? UINT64_MAX : 0};
       const Action action{expiry, AccountAction{trader.get_account_id(), TradingAction(CancelOrder{index + 1})}};
-      EXPECT_TRUE(client_->submit_signed(
-          trader.get_account_id(),
-          crypto::sign_bundle(cluster_.genesis.compute_chain_id(), trader.account_key, encode_bundle(action),
-                              process_.get_random().generate_bytes<16>())));
+      EXPECT_TRUE(client_->submit_signed(trader.get_account_id(),
+                                         crypto::sign_bundle(cluster_.genesis.compute_chain_id(), trader.account_key,
+                                                             encode_bundle(std::vector(burst.bundle_size, action)),
+                                                             process_.get_random().generate_bytes<16>())));
     }
   }
 
@@ -252,6 +253,21 @@ TEST(Leak, PublicNumbersDoNotDependOnOrderContents) {
     EXPECT_GT(run.private_byte_count, control.private_byte_count);
     EXPECT_THAT(list_differences(control, run), testing::IsEmpty());
   }
+}
+
+TEST(Leak, PublicNumbersDoNotDependOnTheSizesOfBundles) {
+  constexpr uint64_t order_count = 120;
+  const ScriptedRun control(Burst{0, order_count, order_count});
+  EXPECT_THAT(control.operator_metrics, testing::HasSubstr("tuvalo_peer_sent_bytes_total"));
+  EXPECT_THAT(control.view,
+              testing::Not(testing::Contains(testing::Pair(testing::_, testing::HasSubstr("tuvalo_peer_sent_bytes")))));
+  for (const uint64_t bundle_size : {8, 120}) {
+    const ScriptedRun run(Burst{0, order_count, order_count, bundle_size});
+    EXPECT_THAT(list_differences(control, run), testing::IsEmpty()) << bundle_size;
+  }
+  // The same comparison detects one more slot.
+  const ScriptedRun longer(Burst{0, order_count + 1, order_count + 1, order_count + 1});
+  EXPECT_THAT(list_differences(control, longer), testing::Not(testing::IsEmpty()));
 }
 
 // Blocks show how many orders were admitted, so the control has as many refused for another cause.

@@ -4,6 +4,16 @@
 namespace tuvalo::node {
 namespace {
 
+// Batches travel without padding, so these counts show the sizes of bundles.
+std::string format_peer_metrics(const transport::Transport& transport) {
+  Metrics metrics;
+  metrics.set_value("peer_sent_bytes_total", "Bytes sent to validators, catch-up excluded",
+                    transport.get_sent_byte_count());
+  metrics.set_value("peer_received_bytes_total", "Bytes received from validators, catch-up excluded",
+                    transport.get_received_byte_count());
+  return metrics.format_text();
+}
+
 std::string format_trader_metrics(const ingress::Statistics& statistics, uint64_t carried_order_count) {
   Metrics metrics;
   metrics.set_value("carried_orders_total", "Promised orders that no other lane delivered in time",
@@ -93,10 +103,6 @@ void ValidatorCore::export_metrics() {
       (static_cast<double>(get_chain_time_ms()) - static_cast<double>(clock_.get_wall_time_ms())) / 1000);
   metrics_.set_value("validators", "Size of the committee", committee_->get_validators().size());
   metrics_.set_value("connected_peers", "Validators connected", live_transport_->get_connected_count());
-  metrics_.set_value("peer_sent_bytes_total", "Bytes sent to validators, catch-up excluded",
-                     live_transport_->get_sent_byte_count());
-  metrics_.set_value("peer_received_bytes_total", "Bytes received from validators, catch-up excluded",
-                     live_transport_->get_received_byte_count());
   export_consensus_metrics(metrics_, consensus_->get_consensus().get_counters());
   export_ledger_metrics(metrics_, *ledger_);
   lanes_->export_metrics();
@@ -113,9 +119,10 @@ void ValidatorCore::format_metrics(Audience audience, std::function<void(std::st
       on_done(metrics_.format_text() + operator_text);
     };
     if (audience == Audience::everyone) return compute_.post([finish] { finish(""); });
-    ingress_->post([this, finish, carried_count = leader_->get_carried_order_count()](ingress::Ingress& ingress) {
-      compute_.post([finish, carried_count, statistics = ingress.get_statistics()] {
-        finish(format_trader_metrics(statistics, carried_count));
+    ingress_->post([this, finish, peer_text = format_peer_metrics(*live_transport_),
+                    carried_count = leader_->get_carried_order_count()](ingress::Ingress& ingress) {
+      compute_.post([finish, peer_text, carried_count, statistics = ingress.get_statistics()] {
+        finish(peer_text + format_trader_metrics(statistics, carried_count));
       });
     });
   });
