@@ -33,14 +33,15 @@ class BadInputTest : public testing::Test {
     const protocol::CommitteePtr committee = verifier->get_latest_committee();
     return require_value(
         crypto::EnvelopeSealer::create(chain_id, committee->get_epoch().value, *committee->get_info().keys,
-                                       devnet.genesis.proof_iteration_count, crypto::get_system_random()));
+                                       crypto::get_system_random()));
   }
 
-  crypto::SignedAction sign_order(const protocol::PlaceOrder& order, int64_t expiry_blocks = 36) const {
+  crypto::ProvenBundle sign_order(const protocol::PlaceOrder& order, int64_t expiry_blocks = 36) const {
     const protocol::Expiry expiry{protocol::Height(cluster.get_height(0) + expiry_blocks), UINT64_MAX};
     const protocol::Action action{expiry, protocol::AccountAction{keys.get_account_id(), order}};
-    return crypto::sign_action(chain_id, keys.account_key, protocol::encode_action(action),
-                               crypto::get_system_random().generate_bytes<16>());
+    return crypto::prove_bundle(chain_id, crypto::Prover(devnet.genesis.proof_iteration_count),
+                                crypto::sign_bundle(chain_id, keys.account_key, protocol::encode_bundle(action),
+                                                    crypto::get_system_random().generate_bytes<16>()));
   }
 
   static protocol::OrderOutcome receive_outcome(RawConnection& raw) {
@@ -81,11 +82,9 @@ TEST_F(BadInputTest, CutsOffBadSignatureAndBadProofWithoutExecuting) {
   for (const bool is_proof_bad : {false, true}) {
     RawConnection raw(validator);
     crypto::EnvelopeSealer sealer = log_in(raw);
-    crypto::SignedAction action = sign_order(make_order(devnet, 1, Side::buy));
-    if (!is_proof_bad) action.signature[40] ^= 1;
-    crypto::Envelope envelope = sealer.seal(action);
-    if (is_proof_bad) envelope[crypto::envelope_size - crypto::proof_size] ^= 1;
-    raw.send_message(protocol::Submit{{envelope}});
+    crypto::ProvenBundle action = sign_order(make_order(devnet, 1, Side::buy));
+    (is_proof_bad ? action.proofs[0][0] : action.bundle.signature[40]) ^= 1;
+    raw.send_message(protocol::Submit{{sealer.seal(action)}});
     EXPECT_EQ(raw.receive_message<protocol::Disconnect>().reason,
               protocol::DisconnectReason::invalid_proof_or_signature);
   }
@@ -112,7 +111,7 @@ TEST_F(BadInputTest, ExecutesReplayedOrderOnce) {
 
   RawConnection raw(validator);
   crypto::EnvelopeSealer sealer = log_in(raw);
-  const crypto::SignedAction action = sign_order(make_order(devnet, 1, Side::buy));
+  const crypto::ProvenBundle action = sign_order(make_order(devnet, 1, Side::buy));
   const crypto::Envelope envelope = sealer.seal(action);
   raw.send_message(protocol::Submit{{envelope, envelope}});
   EXPECT_FALSE(receive_outcome(raw).refusal);

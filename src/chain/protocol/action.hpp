@@ -78,6 +78,15 @@ inline bool is_named_cancel(const AccountOperation& operation) {
   return action != nullptr && std::holds_alternative<CancelOrder>(*action);
 }
 
+// Validators admit such actions first under overload.
+inline bool lowers_risk(const AccountOperation& operation) {
+  const auto* action = std::get_if<TradingAction>(&operation);
+  if (action == nullptr) return false;
+  if (const auto* order = std::get_if<PlaceOrder>(action)) return order->reduce_only;
+  return std::holds_alternative<CancelOrder>(*action) || std::holds_alternative<CancelAll>(*action) ||
+         std::holds_alternative<SetDeadManSwitch>(*action);
+}
+
 // An action executes only in a block with height <= `height` <= the block's height + max_expiry_blocks. In any other
 // block it is skipped and has no outcome. In a block later than `time_ms` it is refused.
 struct Expiry {

@@ -49,7 +49,10 @@ void add_workload_options(Command& command, load::Options& options) {
   command.add_option("--independent-probes", options.has_independent_probes,
                      "Each light client sends its own status requests, as in a process of its own");
   command.add_option("--connection-threads", options.connection_thread_count, "By default sized to the rate");
-  command.add_option("--signing-threads", options.signing_thread_count, "By default one per core, at most 16");
+  command.add_option("--signing-threads", options.signing_thread_count,
+                     "By default none, or with --max-bundle-size 1 one per core, at most 16");
+  command.add_option("--max-bundle-size", options.max_bundle_size,
+                     "The most orders that share a signature; 1 sends each order alone");
   command
       .add_option("--drain-timeout", "SECONDS", options.drain_timeout, parse_seconds,
                   "How long to wait for the last outcomes")

@@ -22,7 +22,7 @@ ClientPool::ClientPool(net::Runtime& runtime, const SenderContext& context, cons
 
 Result<> ClientPool::connect(const devnet::Devnet& devnet, std::span<const uint64_t> action_counts) {
   traders_.resize((action_counts.size() + options_.shard_count - 1 - options_.shard_index) / options_.shard_count);
-  context_.signing_pool.run_parallel(traders_.size(), 64, [&](size_t begin, size_t end) {
+  context_.pool.run_parallel(traders_.size(), 64, [&](size_t begin, size_t end) {
     for (size_t position = begin; position < end; ++position) {
       const auto index = static_cast<uint32_t>(position * options_.shard_count + options_.shard_index);
       const crypto::TraderKeys keys = devnet.derive_trader_keys(index);
@@ -56,6 +56,7 @@ Result<> ClientPool::connect(const devnet::Devnet& devnet, std::span<const uint6
       members.push_back(&trader);
     }
     client::ClientOptions options{.verifier = context_.verifier, .preferred_validator = entry->second};
+    options.max_bundle_size = options_.max_bundle_size;
     options.promise_path = planned.is_light ? client::PromisePath::light : client::PromisePath::direct;
     if (planned.is_light) {
       options.shared_activity = shared_activity;
@@ -91,7 +92,6 @@ PoolProgress ClientPool::get_progress() const {
     total.unresolved_count += sent_count - resolved_count;
     total.login_count += progress.login_count;
     total.deposit_count += progress.deposit_count;
-    total.unsigned_count += sender->get_unsigned_count();
     if (sender->get_unsent_count() > 0) total.max_lag = std::max(total.max_lag, sender->get_lag());
   }
   return total;

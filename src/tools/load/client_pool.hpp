@@ -13,7 +13,6 @@ struct PoolProgress {
   uint64_t sent_count = 0;
   uint64_t finalized_count = 0;
   uint64_t unresolved_count = 0;
-  uint64_t unsigned_count = 0;
   uint64_t unsent_count = 0;
   Duration max_lag{};
 };

@@ -25,10 +25,8 @@ constexpr Duration priority_pairing_delay = 5s;
 // Orders are handed to the senders in chunks of this size or this span of intended times, whichever is smaller.
 constexpr size_t max_chunk_size = 64;
 constexpr Duration max_chunk_span = 10ms;
-// How long before its intended time an order is signed. A large burst needs more, up to what an expiry allows.
-constexpr Duration min_signing_lead = 250ms;
-constexpr Duration max_signing_lead = 1500ms;
-constexpr Duration signing_cost = 40us;
+// How long before its intended time an order is handed over.
+constexpr Duration scheduling_lead = 250ms;
 // A generator that falls behind keeps its backlog in the workload, where it takes no memory and does not expire.
 constexpr size_t max_backlog_per_thread = 4096;
 constexpr Duration max_tolerated_lag = 100ms;
@@ -54,13 +52,8 @@ size_t choose_signing_thread_count(const Options& options) {
                                           : std::min<size_t>(net::get_available_core_count(), 16);
 }
 
-Duration choose_signing_lead(const Options& options, size_t signing_thread_count) {
-  Duration lead = min_signing_lead;
-  for (const Burst& burst : options.bursts) {
-    lead += signing_cost * static_cast<int64_t>(burst.action_count / options.shard_count / signing_thread_count);
-  }
-  return std::min(lead, max_signing_lead);
-}
+// With bundles, a hand-over to another thread costs more than the few signatures.
+bool signs_on_pool(const Options& options) { return options.signing_thread_count > 0 || options.max_bundle_size == 1; }
 
 protocol::AccountOperation make_operation(const trace::TraceEvent& event, protocol::ClientOrderId offset) {
   if (const auto* withdrawal = std::get_if<trace::Withdrawal>(&event.payload)) {
@@ -99,10 +92,9 @@ class LoadRun {
         history_(history),
         signing_pool_(runtime_.create_pool("signing", choose_signing_thread_count(options), net::Priority::normal)),
         thread_count_(choose_connection_thread_count(options, workload_)),
-        signing_lead_(choose_signing_lead(options, signing_pool_.get_thread_count())),
         clients_(
             runtime_,
-            {clock_, signing_pool_, std::move(verifier), monitor_, priority_, history,
+            {clock_, signing_pool_, signs_on_pool(options), std::move(verifier), monitor_, priority_, history,
              max_unresolved_count / thread_count_, std::chrono::microseconds(std::max(options.send_interval_us, 1U))},
             options, thread_count_) {}
   ~LoadRun() { runtime_.stop(); }
@@ -225,7 +217,7 @@ class LoadRun {
   }
 
   Result<> schedule_start(std::ostream& output) {
-    Duration delay = signing_lead_;
+    Duration delay = scheduling_lead;
     if (options_.start_time_ms) {
       delay = 1ms * static_cast<int64_t>(*options_.start_time_ms - clock_.get_wall_time_ms());
       if (delay < Duration::zero())
@@ -252,12 +244,11 @@ class LoadRun {
               << std::flush;
   }
 
-  // Waits until orders with `intended_time` should be signed and the senders have room for them.
+  // Waits until orders with `intended_time` should be handed over and the senders have room for them.
   bool wait_for_turn(Duration intended_time) {
     return wait_until([&] {
       const PoolProgress total = clients_.get_progress();
-      return clock_.get_now() >= start_time_ + intended_time - signing_lead_ &&
-             total.unsigned_count < max_backlog_per_thread * signing_pool_.get_thread_count() &&
+      return clock_.get_now() >= start_time_ + intended_time - scheduling_lead &&
              (total.max_lag < max_tolerated_lag || total.unsent_count < max_backlog_per_thread * thread_count_);
     });
   }
@@ -325,7 +316,6 @@ class LoadRun {
   net::Loop& control_loop_ = runtime_.create_loop("control", net::Priority::latency_critical);
   WorkerPool& signing_pool_;
   size_t thread_count_;
-  Duration signing_lead_;
   BlockMonitor monitor_;
   PriorityMonitor priority_;
   ClientPool clients_;
@@ -341,6 +331,10 @@ class LoadRun {
 Result<Report> run_load(const Options& options, std::ostream& output, std::ostream& progress) {
   if (options.shard_count > 1 && !options.start_time_ms)
     return make_error("a run with several shards needs a start time");
+  if (!crypto::is_valid_slot_count(options.max_bundle_size)) {
+    return make_error("the maximum bundle size is {}, expected 1 to {}", options.max_bundle_size,
+                      crypto::max_bundle_slot_count);
+  }
   const devnet::Devnet devnet = TUVALO_TRY(devnet::open_devnet(options.devnet_directory));
   Workload workload = TUVALO_TRY(Workload::open(options, devnet.header));
   // An unwritable path fails now, not after the run.

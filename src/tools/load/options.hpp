@@ -41,9 +41,11 @@ struct Options {
   // Unix time at which the clock starts. Required with more than one shard; otherwise the run starts once it is ready.
   std::optional<uint64_t> start_time_ms;
 
-  // Zero derives each from the rate and the available cores.
+  // Zero derives it from the rate and the available cores.
   uint32_t connection_thread_count = 0;
+  // With zero, the connection threads sign, unless `max_bundle_size` is 1.
   uint32_t signing_thread_count = 0;
+  uint32_t max_bundle_size = 128;  // As ClientOptions::max_bundle_size.
   // SDK clients of this shard, at most one per trader. Zero is at least 64 over all shards; see client_plan.hpp.
   uint32_t connection_count = 0;
   // A generated trader with a higher mean rate gets several clients, because one thread cannot seal its bursts in time.

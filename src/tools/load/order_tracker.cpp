@@ -1,5 +1,7 @@
 #include "load/order_tracker.hpp"
 
+#include "crypto/random.hpp"
+
 namespace tuvalo::load {
 
 // One update can hold thousands of outcomes. Recording them all at once would delay the thread's pre-confirmations.
@@ -108,6 +110,12 @@ void OrderTracker::resolve_order(uint64_t tag, Resolution resolution, Duration t
       ++interval.dropped_count;
     }
   }
+  // The chain cannot hold an order that never left. Its record still needs a unique id, and a height.
+  if (!order.has_left) {
+    order.id = crypto::get_system_random().generate_bytes<sizeof order.id>();
+    order.resolution = Resolution::not_sent;
+    order.expiry.height = last_result_.height;
+  }
   history_.add_record(static_cast<const OrderRecord&>(order));
   slots_[tag].reset();
   --used_slot_count_;
@@ -127,6 +135,17 @@ void OrderTracker::count_finalized(const Order& order) {
   }
   statistics_.first_outcome_time = std::min(statistics_.first_outcome_time, order.resolution_time);
   statistics_.last_outcome_time = order.resolution_time;
+}
+
+void OrderTracker::on_signed(const client::OrderRef& order, const client::SignedAction& action) {
+  const protocol::BundleHeader header = protocol::decode_bundle_header(action.bundle->header);
+  Order& record = get_order(order.tag);
+  record.id = order.id;
+  record.expiry = header.expiry;
+  record.stream = header.get_stream_position(action.index);
+  record.has_left = true;
+  ++statistics_.bundled_order_count;
+  statistics_.bundle_count += action.index == 0;
 }
 
 void OrderTracker::on_preconfirmed(const client::OrderRef& order, const client::PreconfirmedPtr& preconfirmed) {

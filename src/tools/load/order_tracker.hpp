@@ -45,7 +45,7 @@ class OrderTracker final : public client::Listener {
   }
   void set_start_time(Instant start_time) { start_time_ = start_time; }
 
-  // Counts the order as sent now, and returns the tag to submit it with.
+  // Counts the order as sent now, and returns the tag to submit it with. on_signed() sets its id, expiry and stream.
   uint64_t add_order(const OrderRecord& order, OrderOrigin origin = {});
   // The order never left this process.
   void reject_order(uint64_t tag, std::string_view reason);
@@ -55,6 +55,7 @@ class OrderTracker final : public client::Listener {
   // Records the remaining orders as unresolved. It is the last call.
   Statistics finish();
 
+  void on_signed(const client::OrderRef& order, const client::SignedAction& action) override;
   void on_preconfirmed(const client::OrderRef& order, const client::PreconfirmedPtr& preconfirmed) override;
   void on_sequenced(const client::OrderRef& order, const client::PreconfirmedPtr& promise) override;
   void on_connection_error(const Error& error) override;
@@ -76,6 +77,7 @@ class OrderTracker final : public client::Listener {
   struct Order : OrderRecord {
     OrderOrigin origin;
     Duration send_time{};
+    bool has_left = false;
   };
 
   struct SavedOrder {

@@ -36,6 +36,10 @@ std::string format_rate(uint64_t count, Duration duration) {
   return fmt::format("{:.2f}", duration.count() > 0 ? static_cast<double>(count) / (duration / 1.0s) : 0.0);
 }
 
+std::string format_mean(uint64_t total, uint64_t count) {
+  return count > 0 ? fmt::format("{:.2f}", static_cast<double>(total) / static_cast<double>(count)) : "null";
+}
+
 std::string format_quantiles(const Histogram& histogram, uint64_t population) {
   ObjectWriter object;
   for (const auto& [key, per_mille] : {std::pair{"p50", 500}, {"p99", 990}, {"p999", 999}, {"max", 1000}}) {
@@ -178,6 +182,8 @@ void Statistics::merge(const Statistics& other) {
   preconfirmed_finalized_count += other.preconfirmed_finalized_count;
   sent_cancel_count += other.sent_cancel_count;
   refused_cancel_count += other.refused_cancel_count;
+  bundle_count += other.bundle_count;
+  bundled_order_count += other.bundled_order_count;
   fill_count += other.fill_count;
   liquidation_count += other.liquidation_count;
   for (const auto& [reason, count] : other.refusal_counts) refusal_counts[reason] += count;
@@ -223,6 +229,7 @@ std::string format_report(const Report& report) {
       .add("blocks_per_second", format_rate(report.block_count, report.duration))
       .add("proof_profile", json::serialize(get_name(report.proof_profile)))
       .add("validator_count", report.validator_count)
+      .add("mean_bundle_size", format_mean(statistics.bundled_order_count, statistics.bundle_count))
       .add("duration_ms", format_ms(report.duration))
       .add("connection_count", statistics.groups[0].client_count + statistics.groups[1].client_count)
       .add("shard_count", report.shard_count)

@@ -55,9 +55,12 @@ struct Statistics {
   uint64_t refused_cancel_count = 0;
   std::array<ClientGroup, 2> groups;  // Direct, then light.
   PriorityCounts priority;
+  // Of the bundles that left, each counted once.
+  uint64_t bundle_count = 0;
+  uint64_t bundled_order_count = 0;
   TUVALO_FIELDS(intervals, preconfirmed_count, preconfirmed_finalized_count, fill_count, liquidation_count,
                 refusal_counts, failover_counts, send_lag, first_outcome_time, last_outcome_time, sent_cancel_count,
-                refused_cancel_count, groups[0], groups[1], priority)
+                refused_cancel_count, groups[0], groups[1], priority, bundle_count, bundled_order_count)
 
   // `intended_time` counts from the start of the run.
   Interval& get_interval(Duration intended_time);

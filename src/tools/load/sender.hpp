@@ -1,6 +1,5 @@
 // One thread of a load run: its SDK clients, and the queue of orders that wait for their intended send times.
-// Orders are signed ahead of time on a shared pool, so one busy trader can use every core. They leave in the order
-// given.
+// Each order goes to its SDK client at that time, so bundling, signing and proving all count toward its latency.
 #pragma once
 
 #include "client/client.hpp"
@@ -27,7 +26,8 @@ struct ScheduledAction {
 
 struct SenderContext {
   const Clock& clock;
-  WorkerPool& signing_pool;
+  WorkerPool& pool;
+  bool signs_on_pool = false;
   std::shared_ptr<client::ChainVerifier> verifier;
   BlockMonitor& monitor;
   PriorityMonitor& priority;
@@ -58,7 +58,6 @@ class Sender {
 
   const TrackerProgress& get_progress() const { return tracker_.get_progress(); }
   // Of the scheduled actions.
-  uint64_t get_unsigned_count() const { return unsigned_count_; }
   uint64_t get_unsent_count() const { return scheduled_count_ - get_progress().sent_count; }
   // How late the queue's first order was at the last tick.
   Duration get_lag() const { return lag_; }
@@ -67,18 +66,13 @@ class Sender {
   Statistics finish() { return tracker_.finish(); }
 
  private:
-  struct Chunk;
-
-  void start_signing(const std::shared_ptr<Chunk>& chunk);
-  void sign_chunk(Chunk& chunk);
   void send_due_orders();
-  void send_order(const Chunk& chunk, size_t index);
+  void send_order(const ScheduledAction& scheduled);
 
   net::Loop& loop_;
   SenderContext context_;
   size_t client_count_ = 0;
   uint64_t scheduled_count_ = 0;
-  std::atomic<uint64_t> unsigned_count_ = 0;
   std::atomic<Duration> lag_{};
 
   // Used on the loop only.
@@ -86,8 +80,9 @@ class Sender {
   std::vector<std::shared_ptr<client::Client>> clients_;
   std::vector<const client::Client*> direct_clients_;
   Instant start_time_;
-  std::deque<std::shared_ptr<Chunk>> chunks_;  // While it is not empty, a call of send_due_orders() is pending.
+  std::deque<std::vector<ScheduledAction>> chunks_;  // While it is not empty, a call of send_due_orders() is pending.
   size_t next_index_ = 0;                      // In the first chunk.
+  ScheduledAction last_sent_;
 };
 
 }  // namespace tuvalo::load

@@ -49,7 +49,7 @@ struct ClientStreamTest : testing::Test {
   StreamPosition submit_and_get_position() {
     trader.submit(account);
     chain.loop.run_for(5ms);
-    const protocol::Action action = protocol::decode_action(trader.signed_actions.back().action.action).value();
+    const protocol::Action action = trader.signed_actions.back().action.decode().value();
     return std::get<protocol::AccountAction>(action.body).stream;
   }
 
@@ -97,8 +97,8 @@ TEST_F(ClientStreamTest, AShortExpiryDoesNotEndTheWaitForAPredecessor) {
   trader.submit(account, 1, {.expiry_blocks = 1});
   chain.loop.run_for(5ms);
   ASSERT_THAT(trader.signed_actions, SizeIs(2));
-  EXPECT_EQ(protocol::decode_expiry(trader.signed_actions[1].action.action).height,
-            protocol::decode_expiry(trader.signed_actions[0].action.action).height);
+  EXPECT_EQ(trader.signed_actions[1].action.decode()->expiry.height,
+            trader.signed_actions[0].action.decode()->expiry.height);
 }
 
 TEST_F(ClientStreamTest, ALaterOutcomeDropsALostOrderButNotALostCancel) {
@@ -148,7 +148,7 @@ TEST_F(ClientStreamTest, RejectsSignedActionsThatWouldMakeADropUnprovable) {
                             protocol::AccountAction{account, protocol::CancelAll{}, position}};
     action.expiry.height = action.expiry.height + extra_blocks;
     return trader.client->submit_signed(
-        account, crypto::sign_action(chain.chain_id, make_test_key(0), protocol::encode_action(action), {}));
+        account, crypto::sign_bundle(chain.chain_id, make_test_key(0), protocol::encode_bundle(action), {}));
   };
   const StreamPosition first = trader.client->take_stream_position(account).value();
   EXPECT_TRUE(submit(trader.client->take_stream_position(account).value(), 0));

@@ -83,11 +83,11 @@ TEST_F(ClientTest, NamesWhyAnOrderCannotBeSubmitted) {
   const protocol::CancelAll cancel;
   EXPECT_EQ(trader.client->submit(AccountId{}, cancel).error(), SubmitError::unknown_account);
   EXPECT_EQ(trader.client->submit(account, cancel, {.expiry_blocks = 41}).error(), SubmitError::invalid_expiry);
-  const auto bytes = protocol::encode_action({*trader.client->get_expiry(), protocol::AccountAction{account, cancel}});
+  const auto bundle = protocol::encode_bundle({*trader.client->get_expiry(), protocol::AccountAction{account, cancel}});
   EXPECT_EQ(
-      trader.client->submit_signed(account, crypto::sign_action(chain.chain_id, make_test_key(1), bytes, {})).error(),
+      trader.client->submit_signed(account, crypto::sign_bundle(chain.chain_id, make_test_key(1), bundle, {})).error(),
       SubmitError::wrong_signer);
-  const crypto::SignedAction action = crypto::sign_action(chain.chain_id, make_test_key(0), bytes, {});
+  const crypto::SignedBundle action = crypto::sign_bundle(chain.chain_id, make_test_key(0), bundle, {});
   EXPECT_TRUE(trader.client->submit_signed(account, action));
   EXPECT_EQ(trader.client->submit_signed(account, action).error(), SubmitError::duplicate_order);
 
@@ -376,7 +376,9 @@ TEST_F(ClientTest, ResumedActionsGetTheirTrueOutcomesAndExecuteOnce) {
   EXPECT_THAT(restarted.dropped, ElementsAre(trader.submitted[2]));
   EXPECT_EQ(chain.executed_orders, restarted.saved);
 
-  trader.signed_actions[0].action.salt[0] ^= 1;
+  const auto changed = std::make_shared<crypto::SignedBundle>(*trader.signed_actions[0].action.bundle);
+  changed->salt[0] ^= 1;
+  trader.signed_actions[0].action.bundle = changed;
   EXPECT_THAT(TestClient(chain)
                   .client->add_account({.key = make_test_key(0), .unresolved_actions = trader.signed_actions})
                   .error()

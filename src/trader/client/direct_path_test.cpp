@@ -194,7 +194,7 @@ TEST_F(DirectPathTest, ARefusedActionThatALeaderMayPromiseIsStillAwaited) {
   ASSERT_TRUE(chain.loop.run_until([&] { return !trader.refusals.empty(); }));
   trader.submit(account);
   chain.loop.run_for(5ms);
-  const protocol::Action action = protocol::decode_action(trader.signed_actions.back().action.action).value();
+  const protocol::Action action = trader.signed_actions.back().action.decode().value();
   EXPECT_EQ(std::get<protocol::AccountAction>(action.body).stream.awaited_count, 1);
 }
 

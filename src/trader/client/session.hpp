@@ -79,9 +79,9 @@ class Session final : public Client,
   void report_status();
   void poll_synchronizer();
 
-  // Whether the account may submit `order_count` more orders.
+  // Without `order_count`, it does not check that the client can take more orders.
   Result<AccountIndex, SubmitError> check_submission(const protocol::AccountId& account, uint64_t expiry_blocks,
-                                                     size_t order_count) const;
+                                                     std::optional<size_t> order_count) const;
   std::optional<SubmitError> check_capacity(size_t order_count) const;
   BundlingRules get_bundling_rules(const Account& account) const;
   protocol::Expiry estimate_send_expiry(uint64_t expiry_blocks) const;
@@ -183,6 +183,7 @@ class Session final : public Client,
 
   std::vector<AccountIndex> queued_accounts_;  // Includes each account that has queued actions.
   size_t queued_count_ = 0;
+  BundleNumber due_end_ = 0;  // The bundles below it have waited for their packet already.
   BundleNumber first_unsigned_ = 0;
   Instant next_signing_time_;
   Duration block_interval_{};

@@ -78,10 +78,11 @@ void Session::send_orders() {
   OrderPacket packet;
   std::vector<crypto::Envelope> envelopes;
   size_t order_count = 0;
-  if ((primary != nullptr || is_direct) && orders_.find_next_to_send(context_.head.get_height()) != nullptr) {
+  const Bundle* next = orders_.find_next_to_send(context_.head.get_height());
+  if ((primary != nullptr || is_direct) && next != nullptr) {
     if (primary != nullptr && primary->get_queued_bytes() > max_queued_bytes) {
       set_timer(now + full_queue_retry_delay);
-    } else if (is_direct && now < router_.get_next_packet_time() &&
+    } else if (is_direct && now < router_.get_next_packet_time() && (next->has_left || next->number >= due_end_) &&
                orders_.get_unsent_count() < full_packet_order_count) {
       set_timer(router_.get_next_packet_time());
     } else {

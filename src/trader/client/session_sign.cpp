@@ -80,6 +80,7 @@ SubmitResult Session::submit_signed(const protocol::AccountId& account, crypto::
 }
 
 std::optional<SubmitError> Session::check_signed_bundle(const Bundle& bundle) {
+  if (state_ == ClientState::connecting) return SubmitError::not_ready;
   if (const std::optional<SubmitError> error = check_capacity(bundle.orders.size())) return error;
   if (bundle.contents->bundle.signer != context_.accounts[bundle.account].key.get_public_key())
     return SubmitError::wrong_signer;
@@ -94,7 +95,7 @@ std::optional<SubmitError> Session::check_signed_bundle(const Bundle& bundle) {
 void Session::sign_bundles() {
   while (first_unsigned_ < orders_.get_end()) {
     const Instant now = context_.get_now();
-    if (now < next_signing_time_ && orders_.count_orders_from(first_unsigned_) < signing_chunk_size) {
+    if (now < next_signing_time_ && first_unsigned_ >= due_end_ && orders_.count_orders_from(first_unsigned_) < signing_chunk_size) {
       return set_timer(next_signing_time_);
     }
     std::vector<SigningJob> jobs;

@@ -76,7 +76,6 @@ bool Session::assign_stream_position(protocol::AccountAction& action, protocol::
 }
 
 std::optional<SubmitError> Session::check_capacity(size_t order_count) const {
-  if (state_ == ClientState::connecting) return SubmitError::not_ready;
   if (context_.has_unsupported_epoch) return SubmitError::unsupported_protocol_version;
   if (orders_.count_orders_from(0) + queued_count_ + order_count > context_.options.max_pending_order_count)
     return SubmitError::too_many_pending_orders;
@@ -84,12 +83,13 @@ std::optional<SubmitError> Session::check_capacity(size_t order_count) const {
 }
 
 Result<AccountIndex, SubmitError> Session::check_submission(const AccountId& account, uint64_t expiry_blocks,
-                                                            size_t order_count) const {
+                                                            std::optional<size_t> order_count) const {
   const std::optional<AccountIndex> index = context_.find_account_index(account);
   if (!index) return tl::unexpected(SubmitError::unknown_account);
   if (expiry_blocks == 0 || expiry_blocks > protocol::max_expiry_blocks)
     return tl::unexpected(SubmitError::invalid_expiry);
-  if (const std::optional<SubmitError> error = check_capacity(order_count)) return tl::unexpected(*error);
+  if (state_ == ClientState::connecting) return tl::unexpected(SubmitError::not_ready);
+  if (const auto error = order_count ? check_capacity(*order_count) : std::nullopt) return tl::unexpected(*error);
   return *index;
 }
 
@@ -151,7 +151,7 @@ SubmitResult Session::register_account(const crypto::TraderKeys& keys, const Sub
 Result<UnsignedBundle, SubmitError> Session::prepare_bundle(const AccountId& account,
                                                             std::span<const QueuedAction> actions) {
   if (actions.empty()) return tl::unexpected(SubmitError::invalid_bundle_size);
-  const AccountIndex index = TUVALO_TRY(check_submission(account, actions.front().options.expiry_blocks, 0));
+  const AccountIndex index = TUVALO_TRY(check_submission(account, actions.front().options.expiry_blocks, std::nullopt));
   bundle_account_actions(index);
   actions = actions.first(count_bundled_actions(actions, get_bundling_rules(context_.accounts[index])));
   const Bundle bundle = make_unsigned_bundle(index, encode_actions(index, actions, false));
@@ -250,6 +250,7 @@ void Session::bundle_queued_actions() {
   if (context_.get_now() < due_time && queued_count_ < full_packet_order_count) return set_timer(due_time);
   for (const AccountIndex account : queued_accounts_) bundle_account_actions(account);
   queued_accounts_.clear();
+  due_end_ = orders_.get_end();
 }
 
 }  // namespace tuvalo::client

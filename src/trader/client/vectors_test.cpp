@@ -38,10 +38,10 @@ TEST(ProtocolVectors, MatchThePublishedFile) {
 
   const std::string expected = fmt::format(
       "{{\n  \"description\": \"The messages that validators sent to one client, without length prefixes. Three orders "
-      "are saved, and a fourth is pre-confirmed and then dropped. first_signed_action is action, signer, signature and "
-      "salt.\",\n  \"chain_id\": \"{}\",\n  \"account_id\": \"{}\",\n  \"first_signed_action\": \"{}\",\n"
+      "are saved, and a fourth is pre-confirmed and then dropped. first_signed_bundle is the SignedBundle of the first "
+      "order.\",\n  \"chain_id\": \"{}\",\n  \"account_id\": \"{}\",\n  \"first_signed_bundle\": \"{}\",\n"
       "  \"saved_order_ids\": {},\n  \"dropped_order_ids\": {},\n  \"messages\": [\n{}\n  ]\n}}\n",
-      to_hex(chain.chain_id), to_hex(account), to_hex(encode(trader.signed_actions[0].action)),
+      to_hex(chain.chain_id), to_hex(account), to_hex(encode(trader.signed_actions[0].action.bundle)),
       format_hex_list(trader.saved), format_hex_list(trader.dropped), fmt::join(frames, ",\n"));
   if (std::getenv("TUVALO_UPDATE_VECTORS") != nullptr) std::ofstream(vectors_path) << expected;
   std::stringstream published;

@@ -91,13 +91,14 @@ Result<> AccountService::open_journal(const Path& directory, const crypto::Secre
 void AccountService::add_account() {
   client::AccountOptions options{*key_, account_, store_.get_delivered_height()};
   for (const PendingAction& pending : store_.get_pending_actions()) {
-    // After a change of key, the old key's actions can only be waited for.
-    const bool is_resendable = !pending.is_refused && pending.action.signer == key_->get_public_key();
-    options.unresolved_actions.push_back({pending.action, 0, !is_resendable});
-    if (const auto action = decode_trading_action(pending.action)) {
-      pending_settings_.add_action(crypto::compute_commitment(verifier_->get_chain_id(), pending.action), *action,
-                                   true);
+    if (const std::optional<client::SignedAction> action = store_.find_signed_action(pending)) {
+      // After a change of key, the old key's actions can only be waited for.
+      const bool is_resendable = !pending.is_refused && action->bundle->signer == key_->get_public_key();
+      options.unresolved_actions.push_back({*action, pending.sequence, !is_resendable});
+    } else {
+      options.awaited_actions.push_back({pending.id, pending.expiry_height, pending.sequence});
     }
+    if (pending.action) pending_settings_.add_action(pending.sequence, *pending.action, true);
   }
   if (const auto added = client_->add_account(std::move(options)); !added) fail(added.error());
 }
@@ -202,54 +203,60 @@ ApiResult<> AccountService::submit(Submission submission, ProgressHandler on_pro
                           max_unresolved_action_count);
   }
   const uint64_t time_us = get_time_us();
-  const protocol::ChainId& chain_id = verifier_->get_chain_id();
   const bool requires_predecessor =
       order != nullptr && pending_settings_.get_dependency(*order) == SettingsDependency::predecessor;
-  protocol::AccountAction body{account_, action};
-  protocol::Expiry expiry = *client_->get_expiry();
-  client_->assign_stream_position(body, expiry, requires_predecessor);
-  const crypto::SignedAction unsigned_action{
-      .action = protocol::encode_action({expiry, body}),
-      .signer = key_->get_public_key(),
-      .salt = crypto::get_system_random().generate_bytes<sizeof(crypto::Salt)>()};
-  const protocol::OrderId id = crypto::compute_commitment(chain_id, unsigned_action);
-  if (unsent_records_.empty()) environment_.loop.defer([this] { send_actions(); });
-  store_.apply(
-      unsent_records_.emplace_back(ActionSent{id, unsigned_action, std::move(submission.order_name), time_us}));
-  pending_settings_.add_action(id, action);
-  waiters_.emplace_hint(waiters_.end(), ++last_tag_,
+  if (unsent_actions_.empty()) environment_.loop.defer([this] { send_actions(); });
+  const uint64_t tag = store_.add_unsent_action(action, submission.order_name, time_us);
+  unsent_actions_.push_back({action, {.tag = tag, .requires_predecessor = requires_predecessor}});
+  unsent_entries_.push_back({{}, std::move(submission.order_name), time_us});
+  pending_settings_.add_action(tag, action);
+  waiters_.emplace_hint(waiters_.end(), tag,
                         Waiter{environment_.clock.get_now() + request_timeout_, submission.market,
                                submission.awaits_outcome, submission.changed_order_id, std::move(on_progress)});
   if (order != nullptr) unsynced_order_heights_.push_back(status.height);
   return {};
 }
 
-// The actions of one pass of the loop share a signing step and a write. Call it before any other use of the journal,
-// whose records must have the order in which the store applied them.
+// The actions of one pass of the loop share a bundle and a write. Call it before any other use of the journal, whose
+// records must have the order in which the store applied them.
 void AccountService::send_actions() {
-  if (unsent_records_.empty()) return;
-  std::vector<Record> records = std::exchange(unsent_records_, {});
+  if (unsent_actions_.empty()) return;
+  const std::vector<client::QueuedAction> actions = std::exchange(unsent_actions_, {});
+  std::vector<BundleSent::Entry> entries = std::exchange(unsent_entries_, {});
+  std::vector<Record> records;
   client::SigningBatch batch;
-  for (Record& record : records) {
-    auto& sent = std::get<ActionSent>(record);
-    batch.add(*key_, sent.id, sent.action.signature);
+  for (size_t index = 0; index < actions.size();) {
+    client::UnsignedBundle prepared = client_->prepare_bundle(account_, std::span(actions).subspan(index)).value();
+    const auto bundle = std::make_shared<crypto::SignedBundle>(std::move(prepared.bundle));
+    batch.add(*key_, prepared.ids.front(), bundle->signature);
+    BundleSent record{bundle, {}};
+    for (const protocol::OrderId& id : prepared.ids) record.entries.emplace_back(std::move(entries[index++])).id = id;
+    records.emplace_back(std::move(record));
   }
   batch.sign_all();
-  for (const Record& record : records) journal_.append(encode(record));
-  journal_.flush();
-  uint64_t tag = last_tag_ - records.size();
   for (const Record& record : records) {
-    const auto& sent = std::get<ActionSent>(record);
-    ++tag;
-    if (!has_failed_ && client_->submit_signed(account_, sent.action, tag)) continue;
-    environment_.loop.post([this, order = client::OrderRef{account_, sent.id, tag}] {
-      apply(ActionExpired{order.id, true, get_time_us()});
-      // If the journal keeps only the first of the two records, the next start sends the action.
-      resolve_action(order, make_api_error(ErrorCode::outcome_unknown,
-                                           "Execution status unknown: the gateway failed to send the action."));
-    });
+    store_.apply(record);
+    journal_.append(encode(record));
+  }
+  journal_.flush();
+  uint64_t tag = actions.front().options.tag;
+  for (const Record& record : records) {
+    const auto& sent = std::get<BundleSent>(record);
+    if (has_failed_ || !client_->submit_signed(account_, *sent.bundle, tag))
+      environment_.loop.post([this, sent, tag] { fail_unsent_bundle(sent, tag); });
+    tag += sent.entries.size();
   }
   if (store_.get_next_order_id() > first_unsynced_order_id_) sync_journal();
+}
+
+void AccountService::fail_unsent_bundle(const BundleSent& record, uint64_t first_tag) {
+  for (size_t index = 0; index < record.entries.size(); ++index) {
+    const client::OrderRef order{account_, record.entries[index].id, first_tag + index};
+    apply(ActionExpired{order.id, true, get_time_us()});
+    // If the journal keeps only the BundleSent, the next start sends the action.
+    resolve_action(order, make_api_error(ErrorCode::outcome_unknown,
+                                         "Execution status unknown: the gateway failed to send the action."));
+  }
 }
 
 void AccountService::wait_for_outcome(LocalOrderId id, CompletionHandler on_done) {
@@ -374,7 +381,7 @@ void AccountService::on_unknown(const client::OrderRef& order, client::UnknownCa
 
 void AccountService::resolve_action(const client::OrderRef& order, const ApiResult<Progress>& progress) {
   complete(order.tag, progress);
-  if (pending_settings_.resolve_action(order.id, progress == Progress::executed)) {
+  if (pending_settings_.resolve_action(order.tag, progress == Progress::executed)) {
     requests_.poll(environment_.clock.get_now());
   }
 }

@@ -196,6 +196,7 @@ class AccountService final : private client::Listener {
   void publish_durable_changes();
   void publish_account_changes(std::vector<AccountChange> changes);
   void send_actions();
+  void fail_unsent_bundle(const BundleSent& record, uint64_t first_tag);
   void sync_journal();
   void start_account_read(const AccountHandler& on_read);
   void start_markets_read(const CompletionHandler& on_read);
@@ -253,8 +254,9 @@ class AccountService final : private client::Listener {
   uint64_t tick_count_ = 0;
   std::deque<protocol::Height> unsynced_order_heights_;  // When each was sent.
   size_t delayed_publication_count_ = 0;
-  uint64_t last_tag_ = 0;
-  std::vector<Record> unsent_records_;  // The actions with the last tags: in the store, but not yet signed.
+  // An action's tag is its sequence in the store. These have the last tags, and are not yet in a bundle.
+  std::vector<client::QueuedAction> unsent_actions_;
+  std::vector<BundleSent::Entry> unsent_entries_;
   std::map<uint64_t, Waiter> waiters_;  // By tag, and so by deadline.
   std::deque<ConditionWaiter> condition_waiters_;
   SharedRead<ApiResult<AccountViewPtr>> account_read_{[this](const auto& on_read) { start_account_read(on_read); }};

@@ -11,7 +11,7 @@ namespace {
 using namespace protocol;
 
 // A checkpoint of format 1 has no version, and starts with a boolean.
-constexpr uint8_t checkpoint_format_version = 4;
+constexpr uint8_t checkpoint_format_version = 5;
 constexpr size_t max_excess_order_count = 2'048;
 
 // For an order that another client of the account placed.
@@ -78,13 +78,6 @@ void erase_entry(Index& index, const typename Index::key_type& key, LocalOrderId
 ClientOrderId derive_chain_order_id(std::string_view name) {
   const crypto::Hash hash = crypto::compute_tagged_hash("tuvalo/gateway-order-name", to_bytes(name));
   return (Decoder(hash).read<uint64_t>() >> 2) | (uint64_t{1} << 62);
-}
-
-std::optional<TradingAction> decode_trading_action(const crypto::SignedAction& signed_action) {
-  const std::optional<Action> action = decode_action(signed_action.action);
-  const auto* account_action = action ? std::get_if<AccountAction>(&action->body) : nullptr;
-  const auto* trading = account_action != nullptr ? std::get_if<TradingAction>(&account_action->operation) : nullptr;
-  return trading != nullptr ? std::optional(*trading) : std::nullopt;
 }
 
 void add_evicted_row(EvictedRows& evicted, const Trade& trade) {
@@ -194,21 +187,6 @@ void OrderStore::drop_queued_order(Order& order) {
   if (std::exchange(order.is_queued, false)) end_order(order, OrderStatus::dropped, "dropped: not_sent");
 }
 
-void OrderStore::apply_record(const ActionSent& record) {
-  PendingAction& pending = pending_actions_[record.id] = {++last_sequence_, record.action};
-  const std::optional<TradingAction> action = decode_trading_action(record.action);
-  if (const PlaceOrder* terms = action ? std::get_if<PlaceOrder>(&*action) : nullptr) {
-    Order* known = find_mutable_order(terms->client_order_id);
-    const bool was_queued = known != nullptr && std::exchange(known->is_queued, false);
-    Order& order = was_queued ? *known : add_order(*terms, record.order_name, record.time_us / 1000);
-    order.timeline.submit_time_us = record.time_us;
-    pending.placed_order_id = order.id;
-    if (identity_ && !was_queued) identity_->next_order_id = order.id + 1;
-  } else if (const CancelOrder* cancel = action ? std::get_if<CancelOrder>(&*action) : nullptr) {
-    if (Order* order = find_mutable_order(cancel->client_order_id)) ++order->pending_cancel_count;
-  }
-}
-
 void OrderStore::apply_record(const ActionPreconfirmed& record) {
   Order* order = find_pending_order(record.id);
   if (order == nullptr || order->timeline.leader) return;
@@ -270,8 +248,13 @@ void OrderStore::apply_record(const UpdateSaved& record) {
 // `failure_reason` is empty unless the action is known to have had no effect.
 void OrderStore::finish_action(const OrderId& id, std::string_view failure_reason) {
   const auto node = pending_actions_.extract(id);
-  if (!node || node.mapped().placed_order_id) return;
-  const std::optional<TradingAction> action = decode_trading_action(node.mapped().action);
+  if (!node) return;
+  if (const std::optional<OrderId>& bundle_id = node.mapped().bundle_id) {
+    const auto found = pending_bundles_.find(*bundle_id);
+    if (found != pending_bundles_.end() && --found->second.pending_count == 0) pending_bundles_.erase(found);
+  }
+  if (node.mapped().placed_order_id) return;
+  const std::optional<TradingAction>& action = node.mapped().action;
   const std::optional<ClientOrderId> chain_id = action ? find_changed_order_id(*action) : std::nullopt;
   Order* order = chain_id ? find_mutable_order(*chain_id) : nullptr;
   if (order == nullptr) return;
@@ -508,25 +491,8 @@ std::optional<Height> OrderStore::get_delivered_height() const {
   return first_height_ ? std::optional(std::max(*first_height_, update_height_)) : std::nullopt;
 }
 
-std::vector<PendingAction> OrderStore::get_pending_actions() const {
-  std::vector<PendingAction> actions;
-  actions.reserve(pending_actions_.size());
-  for (const auto& [id, action] : pending_actions_) actions.push_back(action);
-  std::ranges::sort(actions, {}, &PendingAction::sequence);
-  return actions;
-}
-
-bool OrderStore::has_pending_action_up_to(uint64_t sequence) const {
-  return std::ranges::any_of(pending_actions_, [=](const auto& entry) { return entry.second.sequence <= sequence; });
-}
-
 MarginMode OrderStore::get_margin_mode(MarketId market) const {
   return isolated_markets_.contains(market) ? MarginMode::isolated : MarginMode::cross;
-}
-
-std::optional<TradingAction> OrderStore::find_pending_action(const OrderId& id) const {
-  const auto found = pending_actions_.find(id);
-  return found != pending_actions_.end() ? decode_trading_action(found->second.action) : std::nullopt;
 }
 
 std::optional<PositionUpdate> OrderStore::find_position(MarketId market) const {
@@ -603,12 +569,17 @@ void OrderStore::encode_to(Encoder& encoder) const {
                 needs_reload_, history_gaps_, leverages_, protocol_version_, lost_after_height_, used_id_runs_,
                 uncertain_chain_ids_, archived_batch_count_, unlisted_chain_ids_, unlisted_orders_, positions_,
                 has_forgotten_names_, min_note_id_, last_note_id_, has_added_earlier_history_gap_, evicted_rows_,
-                misdated_orders_);
+                misdated_orders_, pending_bundles_);
 }
 
 void OrderStore::decode_from(Decoder& decoder) {
-  decoder.read(identity_, first_height_, update_height_, last_sequence_, last_trade_id_, pending_actions_,
-               isolated_markets_, orders_, ended_ids_, trades_);
+  decoder.read(identity_, first_height_, update_height_, last_sequence_, last_trade_id_);
+  if (decoder.get_format_version() >= 5) {
+    decoder.read(pending_actions_);
+  } else {
+    decode_single_actions(decoder);
+  }
+  decoder.read(isolated_markets_, orders_, ended_ids_, trades_);
   if (decoder.get_format_version() >= 2) {
     decoder.read(has_started_numbering_, skipped_ranges_, incomes_, unseen_chain_ids_, is_running_, lost_orders_,
                  first_lost_id_);
@@ -633,6 +604,7 @@ void OrderStore::decode_from(Decoder& decoder) {
   } else {
     add_unrecorded_evictions();
   }
+  if (decoder.get_format_version() >= 5) decoder.read(pending_bundles_);
   build_indexes();
 }
 

@@ -8,6 +8,8 @@
 #include <set>
 #include <unordered_map>
 
+#include "client/events.hpp"
+#include "crypto/single_orders.hpp"
 #include "gateway/income.hpp"
 #include "gateway/missing_rows.hpp"
 #include "gateway/row_ids.hpp"
@@ -25,7 +27,6 @@ protocol::ClientOrderId derive_chain_order_id(std::string_view name);
 constexpr bool is_derived_chain_order_id(protocol::ClientOrderId id) { return id >> 62 == 1; }
 // Empty unless `note` is a maker or taker fill.
 std::optional<protocol::ClientOrderId> find_filled_order_id(const protocol::Note& note);
-std::optional<protocol::TradingAction> decode_trading_action(const crypto::SignedAction& signed_action);
 
 // `pending`: sent, with no outcome yet. `expired`: ended by the exchange. `rejected` and `dropped` had no effect.
 // `unknown`: it has ended, but the updates that say how are no longer available.
@@ -138,12 +139,24 @@ void add_evicted_row(EvictedRows& evicted, const Order& order);
 // The first and the last id.
 using UsedIdRun = std::pair<protocol::ClientOrderId, protocol::ClientOrderId>;
 
+// Releases up to 0.5.0 wrote it, and signed each action alone.
 struct ActionSent {
   protocol::OrderId id{};
   crypto::SignedAction action;
   std::string order_name;
   uint64_t time_us = 0;
   TUVALO_FIELDS(id, action, order_name, time_us)
+};
+struct BundleSent {
+  struct Entry {
+    protocol::OrderId id{};
+    std::string order_name;
+    uint64_t time_us = 0;
+    TUVALO_FIELDS(id, order_name, time_us)
+  };
+  std::shared_ptr<const crypto::SignedBundle> bundle;
+  std::vector<Entry> entries;  // One for each action.
+  TUVALO_FIELDS(bundle, entries)
 };
 struct ActionPreconfirmed {
   protocol::OrderId id{};
@@ -275,7 +288,7 @@ struct HistoryRecovered {
 struct HistoryGapsAcknowledged {
   TUVALO_FIELDS()
 };
-// An order waits in the request queue. ActionSent or QueuedOrderFailed follows.
+// An order waits in the request queue. BundleSent or QueuedOrderFailed follows.
 struct OrderQueued {
   protocol::PlaceOrder terms;
   std::string name;
@@ -316,14 +329,18 @@ using Record =
     std::variant<GatewayStarted, ActionSent, ActionPreconfirmed, ActionRefused, ActionExpired, UpdateSaved,
                  AccountLoaded, NumberingStarted, OrderNamed, UsedIdsLoaded, GatewayStopped, LostOrdersChecked,
                  UpdatesMissed, HistoryRecovered, HistoryGapsAcknowledged, OrderQueued, QueuedOrderFailed,
-                 ProtocolVersionRead, UsedIdsArchived, ChainRowIdsStarted, EarlierHistoryMissed, RowsEvicted>;
+                 ProtocolVersionRead, UsedIdsArchived, ChainRowIdsStarted, EarlierHistoryMissed, RowsEvicted, BundleSent>;
 
 struct PendingAction {
   uint64_t sequence = 0;
-  crypto::SignedAction action;
-  std::optional<LocalOrderId> placed_order_id;
+  std::optional<protocol::TradingAction> action;
+  std::optional<LocalOrderId> placed_order_id{};
   bool is_refused = false;
-  TUVALO_FIELDS(sequence, action, placed_order_id, is_refused)
+  protocol::OrderId id{};
+  protocol::Height expiry_height{};
+  std::optional<protocol::OrderId> bundle_id{};  // That of the bundle's first action. Empty after an ActionSent.
+  uint8_t bundle_index = 0;
+  TUVALO_FIELDS(sequence, action, placed_order_id, is_refused, id, expiry_height, bundle_id, bundle_index)
 };
 
 // `change_failed`: a cancel or modify had no effect, and the order is still open.
@@ -349,6 +366,10 @@ class OrderStore {
   // Appends what changed to `changes`, if it is not null.
   void apply(const Record& record, std::vector<OrderChange>* changes = nullptr);
 
+  // Shows an action at once, although its id is known only once its bundle is complete. The BundleSent records of all such
+  // actions must precede any other record, and then give the state that they would give alone. Returns its sequence.
+  uint64_t add_unsent_action(const protocol::TradingAction& action, const std::string& order_name, uint64_t time_us);
+
   // Sizes the hash tables, so that no later record pauses to rebuild one.
   void reserve_indexes();
 
@@ -365,6 +386,8 @@ class OrderStore {
   protocol::Height get_update_height() const { return update_height_; }
   // In the order sent.
   std::vector<PendingAction> get_pending_actions() const;
+  // Empty if an earlier release signed the action.
+  std::optional<client::SignedAction> find_signed_action(const PendingAction& pending) const;
   uint64_t get_last_sequence() const { return last_sequence_; }
   bool has_pending_action_up_to(uint64_t sequence) const;
   protocol::MarginMode get_margin_mode(protocol::MarketId market) const;
@@ -417,6 +440,15 @@ class OrderStore {
   void decode_from(Decoder& decoder);
 
  private:
+  struct PendingBundle {
+    std::shared_ptr<const crypto::SignedBundle> bundle;
+    uint32_t pending_count = 0;
+    TUVALO_FIELDS(bundle, pending_count)
+  };
+
+  PendingAction begin_action(const std::optional<protocol::TradingAction>& action, const std::string& order_name,
+                             uint64_t time_us);
+  void decode_single_actions(Decoder& decoder);
   void apply_record(const GatewayStarted& record);
   void apply_record(const NumberingStarted& record);
   void apply_record(const OrderNamed& record);
@@ -424,6 +456,7 @@ class OrderStore {
   void apply_record(const GatewayStopped& record);
   void apply_record(const LostOrdersChecked& record);
   void apply_record(const ActionSent& record);
+  void apply_record(const BundleSent& record);
   void apply_record(const ActionPreconfirmed& record);
   void apply_record(const ActionRefused& record);
   void apply_record(const ActionExpired& record);
@@ -518,7 +551,9 @@ class OrderStore {
   bool has_added_earlier_history_gap_ = false;
   EvictedRows evicted_rows_;
   std::optional<MissingRows> misdated_orders_;
+  std::map<protocol::OrderId, PendingBundle> pending_bundles_;
 
+  std::deque<PendingAction> unsent_actions_;
   std::set<LocalOrderId> unended_ids_;
   std::unordered_map<std::string, LocalOrderId> ids_by_name_;
   std::unordered_map<protocol::ClientOrderId, LocalOrderId> ids_by_chain_id_;

@@ -107,7 +107,7 @@ TEST_F(OrderStoreTest, RenumbersOnlyTheOrdersOfAnOldJournalThatACursorWouldSkipT
 
 TEST_F(OrderStoreTest, ARetryThatRacesItsUnrecordedOriginalYieldsOneOrder) {
   const PlaceOrder terms = make_terms(derive_chain_order_id("retried"));
-  store.apply(ActionSent{make_action_id(2), {encode_action({{}, AccountAction{{}, terms}})}, "retried"});
+  store.apply(make_sent_record(2, terms, "retried"));
   save({OrderAcceptedEvent{terms}},
        {{make_action_id(1)}, {make_action_id(2), 1, TradingRefusal::duplicate_client_order_id}});
   EXPECT_THAT(store.get_orders(), SizeIs(1));
@@ -116,7 +116,7 @@ TEST_F(OrderStoreTest, ARetryThatRacesItsUnrecordedOriginalYieldsOneOrder) {
 
 TEST_F(OrderStoreTest, ReportsADroppedCancelOfAnOpenOrder) {
   open(1);
-  store.apply(ActionSent{make_action_id(2), {encode_action({{}, AccountAction{{}, CancelOrder{1}}})}});
+  store.apply(make_sent_record(2, CancelOrder{1}));
   store.apply(ActionExpired{make_action_id(2), true}, &changes);
   const json::value event = describe_order_change(changes.back(), Market{}, 0).at(0).at("o");
   EXPECT_EQ(event.at("x"), "REJECTED");
@@ -196,7 +196,7 @@ TEST_F(OrderStoreTest, AnExpiredOrderIsDroppedOnlyIfTheChainWouldRememberIt) {
 }
 
 TEST_F(OrderStoreTest, CreationTimesRiseWithIds) {
-  store.apply(ActionSent{make_action_id(1), {encode_action({{}, AccountAction{{}, make_terms(1)}})}, "own", 5'000'000});
+  store.apply(make_sent_record(1, make_terms(1), "own", 5'000'000));
   store.apply(UpdateSaved{{.height = ++height, .events = {OrderAcceptedEvent{make_terms(7)}}}, 4'900, 5'100'000});
   EXPECT_EQ(store.find_order(2)->create_time_ms, 5'000);
 }
@@ -245,11 +245,37 @@ TEST_F(OrderStoreTest, AMarginTransferHasThePositionOfItsOwnBlock) {
 TEST_F(OrderStoreTest, SettingTheSameLeverageIsNoMarginTransfer) {
   const MarginSettingsEvent settings{0, 10, MarginMode::isolated, Money(50)};
   save({settings});
-  store.apply(ActionSent{make_action_id(1), {encode_action({{}, AccountAction{{}, SetLeverage{0, 10}}})}});
+  store.apply(make_sent_record(1, SetLeverage{0, 10}));
   const auto updates = list_account_changes(
       {{.outcomes = {{.order_id = make_action_id(1), .event_count = 1}}, .events = {settings}}}, store);
   ASSERT_THAT(updates, SizeIs(1));
   EXPECT_TRUE(std::holds_alternative<MarginSettingsEvent>(updates[0].change));
+}
+
+TEST_F(OrderStoreTest, ABundleGivesTheSameStateWithAndWithoutItsUnsentActions) {
+  const std::vector<Action> actions{{{Height(120)}, AccountAction{{}, make_terms(1)}},
+                                    {{}, AccountAction{{}, CancelOrder{1}}},
+                                    {{}, AccountAction{{}, make_terms(2)}}};
+  const BundleSent record{std::make_shared<crypto::SignedBundle>(encode_bundle(actions)),
+                          {{make_action_id(1), "first", 5}, {make_action_id(9), "", 6}, {make_action_id(2), "last", 7}}};
+  OrderStore replayed = store;
+  replayed.apply(record);
+  store.add_unsent_action(make_terms(1), "first", 5);
+  store.add_unsent_action(CancelOrder{1}, "", 6);
+  EXPECT_TRUE(store.has_pending_action_up_to(1));
+  store.add_unsent_action(make_terms(2), "last", 7);
+  store.apply(record);
+  EXPECT_TRUE(store.encode_checkpoint() == replayed.encode_checkpoint());
+
+  save({OrderAcceptedEvent{make_terms(1)}}, {{make_action_id(1)}, {make_action_id(9)}});
+  const OrderStore restored = OrderStore::decode_checkpoint(store.encode_checkpoint()).value();
+  const std::vector<PendingAction> pending = restored.get_pending_actions();
+  ASSERT_EQ(pending.size(), 1);
+  const client::SignedAction resumed = restored.find_signed_action(pending[0]).value();
+  EXPECT_TRUE(*resumed.bundle == *record.bundle);
+  EXPECT_EQ(resumed.index, 2);
+  save({OrderAcceptedEvent{make_terms(2)}}, {{make_action_id(2)}});
+  EXPECT_FALSE(store.find_signed_action(pending[0]));
 }
 
 TEST_F(OrderStoreTest, ACheckpointRestoresNamesAndPendingActionsInOrder) {

@@ -13,6 +13,12 @@ using namespace protocol;
 inline PlaceOrder make_terms(ClientOrderId id) { return {id, 0, Side::buy, Price(1000), Size(10)}; }
 inline OrderId make_action_id(ClientOrderId id) { return crypto::hash_encoded("test/action", id); }
 
+inline BundleSent make_sent_record(ClientOrderId id, const TradingAction& action, std::string order_name = {},
+                                   uint64_t time_us = 0) {
+  return {std::make_shared<crypto::SignedBundle>(encode_bundle({{}, AccountAction{{}, action}})),
+          {{make_action_id(id), std::move(order_name), time_us}}};
+}
+
 inline FillEvent make_fill(std::optional<ClientOrderId> id, int64_t price, int64_t size, int64_t remaining_size) {
   return {.client_order_id = id, .price = Price(price), .size = Size(size), .remaining_size = Size(remaining_size)};
 }
@@ -30,8 +36,7 @@ struct OrderStoreTest : testing::Test {
   }
 
   void send(ClientOrderId id) {
-    const crypto::SignedAction action{encode_action({{}, AccountAction{{}, make_terms(id)}})};
-    store.apply(ActionSent{make_action_id(id), action, fmt::format("name-{}", id)});
+    store.apply(make_sent_record(id, make_terms(id), fmt::format("name-{}", id)));
   }
 
   void save(std::vector<TradingEvent> events, std::vector<OrderOutcome> outcomes = {}) {

@@ -13,26 +13,26 @@ std::optional<MarketId> find_changed_market(const TradingAction& action) {
 
 }  // namespace
 
-void PendingSettings::add_action(const OrderId& id, const TradingAction& action, bool is_resumed) {
-  if (!is_resumed) last_action_id_ = id;
-  if (const auto market = find_changed_market(action)) markets_by_action_[id] = *market;
+void PendingSettings::add_action(uint64_t sequence, const TradingAction& action, bool is_resumed) {
+  if (!is_resumed) last_sequence_ = sequence;
+  if (const auto market = find_changed_market(action)) markets_by_action_[sequence] = *market;
 }
 
 void PendingSettings::add_unsent_action(const TradingAction& action) {
   if (const auto market = find_changed_market(action)) ++failure_counts_[*market];
 }
 
-bool PendingSettings::resolve_action(const OrderId& id, bool took_effect) {
-  const auto node = markets_by_action_.extract(id);
+bool PendingSettings::resolve_action(uint64_t sequence, bool took_effect) {
+  const auto node = markets_by_action_.extract(sequence);
   if (node && !took_effect) ++failure_counts_[node.mapped()];
   return !node.empty();
 }
 
 SettingsDependency PendingSettings::get_dependency(const PlaceOrder& order) const {
   SettingsDependency dependency = SettingsDependency::none;
-  for (const auto& [id, market] : markets_by_action_) {
+  for (const auto& [sequence, market] : markets_by_action_) {
     if (market != order.market || order.reduce_only) continue;
-    if (id != last_action_id_) return SettingsDependency::earlier;
+    if (sequence != last_sequence_) return SettingsDependency::earlier;
     dependency = SettingsDependency::predecessor;
   }
   return dependency;

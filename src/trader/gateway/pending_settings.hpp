@@ -16,10 +16,10 @@ enum class SettingsDependency : uint8_t {
 
 class PendingSettings {
  public:
-  // Call it for every action. A resumed action belongs to an earlier stream.
-  void add_action(const protocol::OrderId& id, const protocol::TradingAction& action, bool is_resumed = false);
-  // Returns whether `id` was a change of settings.
-  bool resolve_action(const protocol::OrderId& id, bool took_effect);
+  // Call it for every action, with its sequence in the OrderStore. A resumed action belongs to an earlier stream.
+  void add_action(uint64_t sequence, const protocol::TradingAction& action, bool is_resumed = false);
+  // Returns whether that action was a change of settings.
+  bool resolve_action(uint64_t sequence, bool took_effect);
   // Call it for every action that fails before it is sent.
   void add_unsent_action(const protocol::TradingAction& action);
 
@@ -28,9 +28,9 @@ class PendingSettings {
   uint64_t get_failure_count(const protocol::PlaceOrder& order) const;
 
  private:
-  std::map<protocol::OrderId, protocol::MarketId> markets_by_action_;
+  std::map<uint64_t, protocol::MarketId> markets_by_action_;
   std::map<protocol::MarketId, uint64_t> failure_counts_;
-  std::optional<protocol::OrderId> last_action_id_;
+  std::optional<uint64_t> last_sequence_;
 };
 
 }  // namespace tuvalo::gateway

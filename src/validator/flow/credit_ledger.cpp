@@ -2,8 +2,6 @@
 
 #include <cmath>
 
-#include "util/overloaded.hpp"
-
 namespace tuvalo::flow {
 namespace {
 
@@ -60,12 +58,7 @@ ActionKind classify_action(const protocol::Action& action, const protocol::Publi
   if (std::holds_alternative<protocol::RevokeKey>(account_action->operation) &&
       crypto::derive_account_id(signer) == account_action->account)
     return ActionKind::revocation;
-  const auto* trading = std::get_if<protocol::TradingAction>(&account_action->operation);
-  const Overloaded lowers_risk{
-      [](const protocol::PlaceOrder& order) { return order.reduce_only; },
-      [](const protocol::CancelOrder&) { return true; }, [](const protocol::CancelAll&) { return true; },
-      [](const protocol::SetDeadManSwitch&) { return true; }, [](const auto&) { return false; }};
-  return trading != nullptr && std::visit(lowers_risk, *trading) ? ActionKind::cancel : ActionKind::order;
+  return protocol::lowers_risk(account_action->operation) ? ActionKind::cancel : ActionKind::order;
 }
 
 }  // namespace
