@@ -139,7 +139,7 @@ TEST_F(ClientStreamTest, ARegistrationHoldsBackOnlyItsOwnAccount) {
   trader.submit(account);
   ASSERT_TRUE(trader.wait_until_resolved());
   EXPECT_THAT(chain.executed_orders, ElementsAre(registration, trader.submitted[1], trader.submitted[0]));
-  EXPECT_EQ(chain.validators[0].ingress->get_statistics().admitted_count, 3);
+  EXPECT_EQ(chain.validators[0].ingress->get_statistics().admitted_count, 5) << "a Register takes three slots";
 }
 
 TEST_F(ClientStreamTest, RejectsSignedActionsThatWouldMakeADropUnprovable) {

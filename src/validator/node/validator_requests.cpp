@@ -5,7 +5,7 @@ namespace tuvalo::node {
 namespace {
 
 // Batches travel without padding, so these counts show the sizes of bundles.
-std::string format_peer_metrics(const transport::Transport& transport) {
+std::string format_peer_metrics(const transport::PeerTransport& transport) {
   Metrics metrics;
   metrics.set_value("peer_sent_bytes_total", "Bytes sent to validators, catch-up excluded",
                     transport.get_sent_byte_count());
