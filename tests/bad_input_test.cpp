@@ -31,9 +31,8 @@ class BadInputTest : public testing::Test {
         protocol::LoginRequest{{login}, key, sign(protocol::ConnectionStatement{raw.get_channel_binding()})});
     EXPECT_TRUE(raw.receive_message<protocol::LoginReply>().results.at(0).is_authorized);
     const protocol::CommitteePtr committee = verifier->get_latest_committee();
-    return require_value(
-        crypto::EnvelopeSealer::create(chain_id, committee->get_epoch().value, *committee->get_info().keys,
-                                       crypto::get_system_random()));
+    return require_value(crypto::EnvelopeSealer::create(chain_id, committee->get_epoch().value,
+                                                        *committee->get_info().keys, crypto::get_system_random()));
   }
 
   crypto::ProvenBundle sign_order(const protocol::PlaceOrder& order, int64_t expiry_blocks = 36) const {

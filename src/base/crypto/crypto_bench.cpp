@@ -61,9 +61,9 @@ void measure_sign_digests(benchmark::State& state) {
 }
 
 void measure_verify_signature(benchmark::State& state) {
-  const SignedAction action = make_action();
-  const Hash digest = compute_commitment(chain_id, action);
-  repeat_operation(state, [&](uint64_t) { return verify_signature(action.signer, digest, action.signature); });
+  const SignedBundle bundle = make_bundle().bundle;
+  const Hash digest = compute_commitments(chain_id, bundle.get_view())[0];
+  repeat_operation(state, [&](uint64_t) { return verify_signature(bundle.signer, digest, bundle.signature); });
 }
 
 void measure_verify_proof(benchmark::State& state) {

@@ -81,7 +81,7 @@ class Sender {
   std::vector<const client::Client*> direct_clients_;
   Instant start_time_;
   std::deque<std::vector<ScheduledAction>> chunks_;  // While it is not empty, a call of send_due_orders() is pending.
-  size_t next_index_ = 0;                      // In the first chunk.
+  size_t next_index_ = 0;                            // In the first chunk.
   ScheduledAction last_sent_;
 };
 

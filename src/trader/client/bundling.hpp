@@ -1,7 +1,7 @@
 // Decides which of an account's queued actions share a bundle. Pure functions.
 //
-// A validator admits a bundle whole, and with the priority of a cancel only if all its actions lower risk. So bundles are
-// as large as possible, except for a while after a refusal.
+// A validator admits a bundle whole, and with the priority of a cancel only if all its actions lower risk. So bundles
+// are as large as possible, except for a while after a refusal.
 #pragma once
 
 #include "client/options.hpp"

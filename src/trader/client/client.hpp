@@ -12,7 +12,8 @@ namespace tuvalo::client {
 
 // `not_ready`: the state is still ClientState::connecting.
 TUVALO_NAMED_ENUM(SubmitError, not_ready, unknown_account, invalid_expiry, wrong_signer, duplicate_order,
-                  too_many_pending_orders, stream_position_out_of_order, unsupported_protocol_version, invalid_bundle_size)
+                  too_many_pending_orders, stream_position_out_of_order, unsupported_protocol_version,
+                  invalid_bundle_size)
 using SubmitResult = Result<protocol::OrderId, SubmitError>;
 using BatchResult = Result<std::vector<protocol::OrderId>, SubmitError>;
 

@@ -70,8 +70,8 @@ class Listener {
   // At most once, after on_preconfirmed(): no leader before that of `promise` still takes orders, so the order's
   // priority is fixed. A pre-confirmed order that is saved gets it before on_update() and on_saved().
   virtual void on_sequenced(const OrderRef& /*order*/, const PreconfirmedPtr& /*promise*/) {}
-  // At most once, and never after on_preconfirmed(). Its whole bundle is refused, and is not sent again. This is one validator's word, and
-  // the order may still execute: wait for one of the three calls below before replacing it.
+  // At most once, and never after on_preconfirmed(). Its whole bundle is refused, and is not sent again. This is one
+  // validator's word, and the order may still execute: wait for one of the three calls below before replacing it.
   virtual void on_refused(const OrderRef& /*order*/, protocol::AdmissionRefusal /*reason*/) {}
 
   // The order executed in a final block. `saved.outcome` says whether it took effect.

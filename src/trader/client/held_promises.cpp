@@ -8,7 +8,7 @@ bool HeldPromises::must_hold(protocol::ValidatorIndex sender, const Preconfirmed
 }
 
 std::vector<std::pair<BundleNumber, PreconfirmedPtr>> HeldPromises::release_promises(protocol::ValidatorIndex sender,
-                                                                                    const protocol::OpenRound& round) {
+                                                                                     const protocol::OpenRound& round) {
   open_rounds_[sender] = round;
   std::vector<std::pair<BundleNumber, PreconfirmedPtr>> released;
   for (const auto& [key, promise] : promises_) {

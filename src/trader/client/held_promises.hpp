@@ -18,7 +18,7 @@ class HeldPromises {
   }
   // Returns one promise for each bundle that it releases, and forgets those bundles.
   std::vector<std::pair<BundleNumber, PreconfirmedPtr>> release_promises(protocol::ValidatorIndex sender,
-                                                                        const protocol::OpenRound& round);
+                                                                         const protocol::OpenRound& round);
   // Forgets the bundle. Returns one of its promises, or null.
   PreconfirmedPtr take_promise(BundleNumber number);
   bool is_empty() const { return promises_.empty(); }

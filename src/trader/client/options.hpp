@@ -110,8 +110,8 @@ struct BatchOptions {
   uint64_t first_tag = 0;  // Each action's tag is this plus its index.
   uint64_t expiry_blocks = protocol::default_expiry_blocks;
   bool requires_predecessor = false;  // Of the first action.
-  // The batch is CancelOrders followed by post-only limit orders without triggers. The cancels always stand, and the orders
-  // are placed only if every action succeeds.
+  // The batch is CancelOrders followed by post-only limit orders without triggers. The cancels always stand, and the
+  // orders are placed only if every action succeeds.
   bool is_atomic = false;
 };
 

@@ -12,7 +12,8 @@ uint64_t get_prefix(const protocol::OrderId& id) { return std::bit_cast<std::arr
 bool OrderQueue::add(Bundle bundle) {
   bundle.number = get_end();
   for (size_t index = 0; index < bundle.orders.size(); ++index) {
-    if (positions_.try_emplace(get_prefix(bundle.orders[index].id), bundle.number * max_bundle_slot_count + index).second)
+    if (positions_.try_emplace(get_prefix(bundle.orders[index].id), bundle.number * max_bundle_slot_count + index)
+            .second)
       continue;
     erase_ids({bundle.orders.data(), index});
     return false;

@@ -218,7 +218,8 @@ Result<> Session::handle(Link& link, const protocol::Refusals& refusals) {
       continue;
     Account& account = context_.accounts[bundle->account];
     if (refusal.reason == AdmissionRefusal::account_quota) account.load_refusal_time = account.quota_refusal_time = now;
-    if (refusal.reason == AdmissionRefusal::overloaded || refusal.reason == AdmissionRefusal::connection_quota) account.load_refusal_time = now;
+    if (refusal.reason == AdmissionRefusal::overloaded || refusal.reason == AdmissionRefusal::connection_quota)
+      account.load_refusal_time = now;
     monitor_.on_refusal(now);
     for (size_t index = 0; index < bundle->orders.size() && !bundle->has_several_copies; ++index)
       account.actions.stop_waiting_for(bundle->get_sequence(index));

@@ -34,7 +34,8 @@ Result<> Session::prepare_sealer(protocol::Epoch epoch) {
   if (!keys) return {};
   // A faulty validator must not make the client encrypt to a key that former validators hold.
   if (epoch + 1 < verifier.get_latest_committee()->get_epoch()) return make_error("it is still in epoch {}", epoch);
-  sealer_ = TUVALO_TRY(crypto::EnvelopeSealer::create(verifier.get_chain_id(), epoch.value, *keys, context_.environment.random));
+  sealer_ = TUVALO_TRY(
+      crypto::EnvelopeSealer::create(verifier.get_chain_id(), epoch.value, *keys, context_.environment.random));
   if (!prover_) prover_.emplace(verifier.get_genesis()->proof_iteration_count);
   sealer_start_height_ = context_.head.get_height();
   return {};

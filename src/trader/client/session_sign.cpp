@@ -6,8 +6,8 @@ namespace {
 
 // At most 0.7 ms of signing, after which the loop sends those bundles and reads its sockets.
 constexpr size_t signing_chunk_size = 32;
-// Fewer orders than a chunk has bundles are signed at most this often. A steady flow then shares bundles, signing steps,
-// wake-ups and packets, and an order after a quiet moment does not wait. See
+// Fewer orders than a chunk has bundles are signed at most this often. A steady flow then shares bundles, signing
+// steps, wake-ups and packets, and an order after a quiet moment does not wait. See
 // journal/decisions/client-processor-time.md.
 constexpr Duration min_signing_interval = 250us;
 
@@ -29,7 +29,8 @@ void sign_jobs(std::span<SigningJob> jobs) {
 Result<std::vector<Bundle>> Session::restore_bundles(AccountIndex account, const AccountOptions& options) const {
   std::vector<Bundle> bundles;
   for (const auto& [id, expiry_height, tag] : options.awaited_actions)
-    bundles.push_back({.account = account, .expiry_height = expiry_height, .orders = {Order{id, tag}}, .is_refused = true});
+    bundles.push_back(
+        {.account = account, .expiry_height = expiry_height, .orders = {Order{id, tag}}, .is_refused = true});
   std::map<crypto::Signature, size_t> bundle_indexes;
   for (const auto& [action, tag, is_refused] : options.unresolved_actions) {
     if (!action.bundle || !crypto::is_valid_slot_count(action.bundle->slots.size()))
@@ -95,7 +96,8 @@ std::optional<SubmitError> Session::check_signed_bundle(const Bundle& bundle) {
 void Session::sign_bundles() {
   while (first_unsigned_ < orders_.get_end()) {
     const Instant now = context_.get_now();
-    if (now < next_signing_time_ && first_unsigned_ >= due_end_ && orders_.count_orders_from(first_unsigned_) < signing_chunk_size) {
+    if (now < next_signing_time_ && first_unsigned_ >= due_end_ &&
+        orders_.count_orders_from(first_unsigned_) < signing_chunk_size) {
       return set_timer(next_signing_time_);
     }
     std::vector<SigningJob> jobs;

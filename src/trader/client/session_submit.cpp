@@ -190,7 +190,8 @@ Bundle Session::make_unsigned_bundle(AccountIndex account, crypto::SignedBundle 
 
 Bundle Session::make_bundle(AccountIndex account, crypto::SignedBundle contents, uint64_t first_tag) const {
   const protocol::BundleHeader header = protocol::decode_bundle_header(contents.header);
-  const crypto::Hash digest = crypto::compute_bundle_digest(context_.get_verifier().get_chain_id(), contents.get_view());
+  const crypto::Hash digest =
+      crypto::compute_bundle_digest(context_.get_verifier().get_chain_id(), contents.get_view());
   Bundle bundle{.account = account, .expiry_height = header.expiry.height};
   thread_local std::vector<protocol::BundledAction> actions;
   if (protocol::decode_bundle(contents.get_view(), actions)) {

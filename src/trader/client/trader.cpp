@@ -102,7 +102,8 @@ class ThreadedTrader final : public Trader, public Listener {
 
   Result<> start(TraderOptions options) {
     // New tags must differ from those of resumed actions.
-    for (const ResumedAction& resumed : options.account.unresolved_actions) last_tag_ = std::max(last_tag_, resumed.tag);
+    for (const ResumedAction& resumed : options.account.unresolved_actions)
+      last_tag_ = std::max(last_tag_, resumed.tag);
     for (const AwaitedAction& awaited : options.account.awaited_actions) last_tag_ = std::max(last_tag_, awaited.tag);
     if (options.signing_thread_count > 0) {
       options.client.signing_pool =
@@ -223,7 +224,8 @@ class ThreadedTrader final : public Trader, public Listener {
   template <class Submit>
   OrderHandle post_order(Submit submit_order) {
     const HandleState state = make_state();
-    loop_.post([this, state, submit_order = std::move(submit_order)] { track_order(state, submit_order(last_tag_ + 1)); });
+    loop_.post(
+        [this, state, submit_order = std::move(submit_order)] { track_order(state, submit_order(last_tag_ + 1)); });
     return OrderHandle(state);
   }
 
@@ -250,9 +252,7 @@ class ThreadedTrader final : public Trader, public Listener {
     shared_->changed.notify_all();
   }
 
-  void on_signed(const OrderRef& order, const SignedAction& action) override {
-    listener_.on_signed(order, action);
-  }
+  void on_signed(const OrderRef& order, const SignedAction& action) override { listener_.on_signed(order, action); }
   void on_preconfirmed(const OrderRef& order, const PreconfirmedPtr& preconfirmed) override {
     listener_.on_preconfirmed(order, preconfirmed);
     advance(order, OrderState::preconfirmed, [&](OrderProgress& progress) { progress.preconfirmed = preconfirmed; });

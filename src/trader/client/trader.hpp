@@ -23,7 +23,7 @@ TUVALO_NAMED_ENUM(OrderState, sent, preconfirmed, refused, saved, dropped, unkno
 
 struct OrderProgress {
   OrderState state = OrderState::sent;
-  protocol::OrderId id{};  // Set once the state has left `sent`.
+  protocol::OrderId id{};        // Set once the state has left `sent`.
   PreconfirmedPtr preconfirmed;  // The leader's promise, as evidence.
   PreconfirmedPtr sequenced;     // Set once the order's priority is fixed. See Listener::on_sequenced().
   std::optional<protocol::AdmissionRefusal> admission_refusal;

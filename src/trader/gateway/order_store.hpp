@@ -325,11 +325,11 @@ struct RowsEvicted {
   EvictedRows rows;
   TUVALO_FIELDS(rows)
 };
-using Record =
-    std::variant<GatewayStarted, ActionSent, ActionPreconfirmed, ActionRefused, ActionExpired, UpdateSaved,
-                 AccountLoaded, NumberingStarted, OrderNamed, UsedIdsLoaded, GatewayStopped, LostOrdersChecked,
-                 UpdatesMissed, HistoryRecovered, HistoryGapsAcknowledged, OrderQueued, QueuedOrderFailed,
-                 ProtocolVersionRead, UsedIdsArchived, ChainRowIdsStarted, EarlierHistoryMissed, RowsEvicted, BundleSent>;
+using Record = std::variant<GatewayStarted, ActionSent, ActionPreconfirmed, ActionRefused, ActionExpired, UpdateSaved,
+                            AccountLoaded, NumberingStarted, OrderNamed, UsedIdsLoaded, GatewayStopped,
+                            LostOrdersChecked, UpdatesMissed, HistoryRecovered, HistoryGapsAcknowledged, OrderQueued,
+                            QueuedOrderFailed, ProtocolVersionRead, UsedIdsArchived, ChainRowIdsStarted,
+                            EarlierHistoryMissed, RowsEvicted, BundleSent>;
 
 struct PendingAction {
   uint64_t sequence = 0;
@@ -366,8 +366,9 @@ class OrderStore {
   // Appends what changed to `changes`, if it is not null.
   void apply(const Record& record, std::vector<OrderChange>* changes = nullptr);
 
-  // Shows an action at once, although its id is known only once its bundle is complete. The BundleSent records of all such
-  // actions must precede any other record, and then give the state that they would give alone. Returns its sequence.
+  // Shows an action at once, although its id is known only once its bundle is complete. The BundleSent records of all
+  // such actions must precede any other record, and then give the state that they would give alone. Returns its
+  // sequence.
   uint64_t add_unsent_action(const protocol::TradingAction& action, const std::string& order_name, uint64_t time_us);
 
   // Sizes the hash tables, so that no later record pauses to rebuild one.

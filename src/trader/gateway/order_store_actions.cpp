@@ -58,7 +58,8 @@ void OrderStore::apply_record(const BundleSent& record) {
     if (!decode_bundle(record.bundle->get_view(), actions) || actions.size() != record.entries.size()) return;
     for (size_t index = 0; index < actions.size(); ++index) {
       const BundleSent::Entry& entry = record.entries[index];
-      unsent_actions_.push_back(begin_action(find_trading_action(actions[index].action), entry.order_name, entry.time_us));
+      unsent_actions_.push_back(
+          begin_action(find_trading_action(actions[index].action), entry.order_name, entry.time_us));
     }
   }
   const OrderId& bundle_id = record.entries.front().id;
@@ -76,8 +77,12 @@ void OrderStore::apply_record(const BundleSent& record) {
 void OrderStore::decode_single_actions(Decoder& decoder) {
   for (const auto& [id, single] : decoder.read<std::map<OrderId, SingleAction>>()) {
     const crypto::ActionBytes& bytes = single.action.action;
-    pending_actions_[id] = {single.sequence,   find_trading_action(decode_action(bytes)),
-                            single.placed_order_id, single.is_refused, id, decode_expiry(bytes).height};
+    pending_actions_[id] = {single.sequence,
+                            find_trading_action(decode_action(bytes)),
+                            single.placed_order_id,
+                            single.is_refused,
+                            id,
+                            decode_expiry(bytes).height};
   }
 }
 

@@ -256,8 +256,9 @@ TEST_F(OrderStoreTest, ABundleGivesTheSameStateWithAndWithoutItsUnsentActions) {
   const std::vector<Action> actions{{{Height(120)}, AccountAction{{}, make_terms(1)}},
                                     {{}, AccountAction{{}, CancelOrder{1}}},
                                     {{}, AccountAction{{}, make_terms(2)}}};
-  const BundleSent record{std::make_shared<crypto::SignedBundle>(encode_bundle(actions)),
-                          {{make_action_id(1), "first", 5}, {make_action_id(9), "", 6}, {make_action_id(2), "last", 7}}};
+  const BundleSent record{
+      std::make_shared<crypto::SignedBundle>(encode_bundle(actions)),
+      {{make_action_id(1), "first", 5}, {make_action_id(9), "", 6}, {make_action_id(2), "last", 7}}};
   OrderStore replayed = store;
   replayed.apply(record);
   store.add_unsent_action(make_terms(1), "first", 5);

@@ -35,9 +35,7 @@ struct OrderStoreTest : testing::Test {
     store.apply(AccountLoaded{{height}, height});
   }
 
-  void send(ClientOrderId id) {
-    store.apply(make_sent_record(id, make_terms(id), fmt::format("name-{}", id)));
-  }
+  void send(ClientOrderId id) { store.apply(make_sent_record(id, make_terms(id), fmt::format("name-{}", id))); }
 
   void save(std::vector<TradingEvent> events, std::vector<OrderOutcome> outcomes = {}) {
     const size_t event_count = events.size();
