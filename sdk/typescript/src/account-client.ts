@@ -3,19 +3,18 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import { equalBytes } from "@noble/curves/utils.js";
 
+import { BundleQueue } from "./bundle-queue.js";
+import { BundleSigner } from "./bundle-signer.js";
 import { DropProver } from "./drop-prover.js";
 import { toError, UnknownEpochError, UnsupportedVersionError, VerificationError } from "./errors.js";
 import { OrderSender } from "./order-sender.js";
 import type { PromisePath } from "./order-sender.js";
 import { OrderTracker } from "./order-tracker.js";
-import type { SignedOrder } from "./order-tracker.js";
 import { RefusalSearch } from "./refusal-search.js";
 import type { MessageOf, Preconfirmation, ProvenUpdates, ValidatorMessage } from "./schema/messages.js";
 import type { AccountUpdate } from "./schema/trading.js";
 import { Session } from "./session.js";
 import type { SessionHandler } from "./session.js";
-import type { SigningPool } from "./signing-pool.js";
-import { SigningQueue } from "./signing-queue.js";
 import { UpdateChecker } from "./update-checker.js";
 import { notAuthorizedReason } from "./validator-link.js";
 import type { LinkContext, ValidatorLink } from "./validator-link.js";
@@ -42,7 +41,7 @@ export interface AccountListener {
 
 export class AccountClient implements SessionHandler {
   readonly session: Session;
-  readonly queue: SigningQueue;
+  readonly queue: BundleQueue;
   readonly tracker: OrderTracker;
   readonly witnesses: WitnessLinks;
   private readonly sender: OrderSender;
@@ -60,7 +59,6 @@ export class AccountClient implements SessionHandler {
 
   constructor(
     private readonly context: LinkContext,
-    pool: SigningPool,
     private readonly resumeAfter: bigint | undefined,
     promisePath: PromisePath,
     private readonly listener: AccountListener,
@@ -69,7 +67,14 @@ export class AccountClient implements SessionHandler {
     this.tracker = new OrderTracker(resumeAfter ?? 0n, (state) =>
       state === "saved" ? this.session.answers.onSaved() : this.session.answers.onDrop(this.session.activeTimeMs),
     );
-    this.queue = new SigningQueue(context, this.session, pool, this.tracker.stream, (orders) => this.addOrders(orders));
+    const { stream } = this.tracker;
+    this.queue = new BundleQueue(new BundleSigner(context, this.session, stream), stream, {
+      getNextPacketTimeMs: () => (this.session.canSign ? this.sender.nextPacketTimeMs : Infinity),
+      sendBundles: (bundles) => {
+        for (const bundle of bundles) this.tracker.addBundle(bundle, this.session.activeTimeMs);
+        this.sender.sendBundles(bundles);
+      },
+    });
     this.hasDeliveredHeight = resumeAfter !== undefined;
     this.raiseUpdateHeight(resumeAfter ?? 0n);
     this.witnesses = new WitnessLinks(context);
@@ -109,7 +114,7 @@ export class AccountClient implements SessionHandler {
   }
 
   onReady(): void {
-    this.sender.resendOrders();
+    this.sender.resendBundles();
     this.queue.scheduleSigning();
   }
 
@@ -170,11 +175,6 @@ export class AccountClient implements SessionHandler {
     if (height > this.updateHeight) this.updateHeight = height;
   }
 
-  private addOrders(orders: SignedOrder[]): void {
-    for (const order of orders) this.tracker.addOrder(order, this.session.activeTimeMs);
-    this.sender.sendOrders(orders);
-  }
-
   private handleLogin({ results: [result] }: MessageOf<"loginReply">): void {
     const { validator, head } = this.session;
     if (validator === undefined || head.height === 0n) throw new Error("no result was certified before the login");
@@ -196,20 +196,22 @@ export class AccountClient implements SessionHandler {
   }
 
   private handlePreconfirmation(evidence: Preconfirmation, sender: number): void {
-    const awaited = evidence.orders.filter((order) => this.tracker.awaitsPromise(order));
-    // Another promise of a sequenced order adds nothing, and is not worth a signature check.
+    const awaited = evidence.orders.flatMap((fingerprint) => this.tracker.findAwaitingBundle(fingerprint) ?? []);
+    // Another promise of a sequenced bundle adds nothing, and is not worth a signature check.
     if (awaited[0] === undefined) return;
     const answer = { leader: this.context.verifier.verifyPreconfirmation(evidence), evidence };
-    const sendTimeMs = this.tracker.getSendTimeMs(awaited[0].orderId);
+    const sendTimeMs = this.tracker.getSendTimeMs(awaited[0]);
     if (this.sender.isDirect && sendTimeMs !== undefined)
       this.session.answers.addLatencySample(sendTimeMs, this.session.activeTimeMs);
-    for (const { orderId } of awaited) this.tracker.addPromise(orderId, answer, sender);
+    for (const bundle of awaited) this.tracker.addPromise(bundle, answer, sender);
     this.session.answers.onPreconfirmation(this.session.activeTimeMs);
   }
 
   private handleRefusals({ orders }: MessageOf<"refusals">): void {
     for (const { orderId, reason } of orders) {
-      if (this.tracker.addRefusal(orderId, reason)) this.session.answers.onRefusal(this.session.activeTimeMs);
+      if (!this.tracker.addRefusal(orderId, reason)) continue;
+      this.session.answers.onRefusal(this.session.activeTimeMs);
+      this.queue.onRefusal(reason);
     }
   }
 

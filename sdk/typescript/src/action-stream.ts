@@ -2,7 +2,7 @@
 import { randomBytes } from "@noble/hashes/utils.js";
 
 import { decode, u64 } from "./codec.js";
-import type { RefusalReason, StreamPosition } from "./schema/trading.js";
+import type { RefusalReason } from "./schema/trading.js";
 
 const maxAwaitedCount = 0xffff;
 /** In a stream with this id or a higher one, the chain accepts hashed client order ids that it may have forgotten. */
@@ -15,6 +15,13 @@ const unorderedRefusals = new Set<RefusalReason | undefined>([
   "skipped",
   "too_many_streams",
 ]);
+
+export interface StreamPosition {
+  readonly id: bigint;
+  readonly sequence: number;
+  readonly requiresPredecessor: boolean;
+  readonly awaitedCount: number;
+}
 
 export interface SequencedAction {
   /** Zero for a registration, which is in no stream. */
@@ -42,14 +49,14 @@ export class ActionStream {
     if (sequence === this.firstAwaited) this.awaitedExpiryHeight = 0n;
     return {
       id: this.id,
-      sequence: BigInt(sequence),
+      sequence,
       requiresPredecessor: isConditional,
       awaitedCount: Math.min(sequence - this.firstAwaited, maxAwaitedCount),
     };
   }
 
   /**
-   * For the action that took the last position, unless it is a named cancel. With an expiry height below that of an
+   * For the bundle that took the last positions, unless it has only named cancels. With an expiry height below that of an
    * action which it awaits, it could pass that one before its promised block.
    */
   raiseExpiryHeight(height: bigint): bigint {

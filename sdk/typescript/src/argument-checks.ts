@@ -67,7 +67,7 @@ export function arrayOf(check: Check): Check {
   const checkType = satisfying("an array", Array.isArray);
   return (value, path) => {
     checkType(value, path);
-    (value as unknown[]).forEach((element, index) => check(element, `${path}[${index}]`));
+    for (const [index, element] of (value as unknown[]).entries()) check(element, `${path}[${index}]`);
   };
 }
 

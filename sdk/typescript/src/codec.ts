@@ -156,6 +156,17 @@ export const bytes16 = fixedBytes(16);
 export const bytes32 = fixedBytes(32);
 export const bytes64 = fixedBytes(64);
 
+/** A list of byte arrays of `elementSize` bytes each, whose value is their concatenation. */
+export function concatenatedList(elementSize: number): Codec<Uint8Array> {
+  return {
+    read: (reader) => reader.readBytes(elementSize * u32.read(reader)),
+    write(writer, value) {
+      u32.write(writer, value.length / elementSize);
+      writer.writeBytes(value);
+    },
+  };
+}
+
 /** Whatever follows, as the last field. */
 export const remainingBytes: Codec<Uint8Array> = {
   read: (reader) => reader.readBytes(reader.bytes.length - reader.offset),

@@ -4,7 +4,7 @@ import type { OpenRound } from "./schema/messages.js";
 
 export class HeldPromises {
   private readonly openRounds = new Map<number, OpenRound>();
-  // By order id, then by the validator that sent the promise.
+  // By bundle id, then by the validator that sent the promise.
   private readonly answers = new Map<string, Map<number, LeaderAnswer>>();
 
   /** A validator's word counts only for the promises that it has sent, so a faulty one releases no other. */
@@ -14,13 +14,13 @@ export class HeldPromises {
     return open === undefined || (epoch === open.epoch ? round > open.round : epoch > open.epoch);
   }
 
-  /** Keeps the first promise of each sender for an order. */
+  /** Keeps the first promise of each sender for a bundle. */
   addPromise(id: string, sender: number, answer: LeaderAnswer): void {
     const answers = this.answers.get(id) ?? new Map<number, LeaderAnswer>();
     if (!answers.has(sender)) this.answers.set(id, answers.set(sender, answer));
   }
 
-  /** Returns one promise for each order id that it releases, and forgets those orders. */
+  /** Returns one promise for each bundle id that it releases, and removes those bundles. */
   releasePromises(sender: number, round: OpenRound): Map<string, LeaderAnswer> {
     this.openRounds.set(sender, round);
     const released = new Map<string, LeaderAnswer>();
@@ -33,7 +33,7 @@ export class HeldPromises {
     return released;
   }
 
-  /** Forgets the order, and returns the first of its promises. */
+  /** Removes the bundle, and returns the first of its promises. */
   takePromise(id: string): LeaderAnswer | undefined {
     const answer = this.answers.get(id)?.values().next().value;
     this.answers.delete(id);

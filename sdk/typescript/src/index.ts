@@ -28,14 +28,7 @@ export type {
 } from "./schema/trading.js";
 export type { Statement, StatementEntry, StatementOptions } from "./statement.js";
 export { Trader } from "./trader.js";
-export type {
-  Amendment,
-  Operation,
-  OrderRequest,
-  SubmitOptions,
-  TraderEvents,
-  TraderOptions,
-  TraderStatus,
-} from "./trader.js";
+export type { Amendment, BatchOperation, Operation, OrderRequest } from "./submission.js";
+export type { BatchOptions, SubmitOptions, TraderEvents, TraderOptions, TraderStatus } from "./trader.js";
 export type { TlsCertificate } from "./endorsement.js";
 export type { OpenTransport, Transport, TransportOptions } from "./transport.js";

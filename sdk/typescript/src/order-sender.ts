@@ -1,12 +1,12 @@
-// Seals signed orders, and sends them to the ingress and, on the direct path, to the next leaders.
-import { computeWitnessDigest, encodePlaintext, EnvelopeSealer, getProof } from "./crypto/envelope.js";
-import { Prover } from "./crypto/proof.js";
+// Seals signed bundles, and sends them to the ingress and, on the direct path, to the next leaders.
+import { EnvelopeSealer } from "./crypto/envelope.js";
 import { LeaderLinks } from "./leader-links.js";
 import type { LeaderListener } from "./leader-links.js";
-import type { OrderTracker, SealedOrder, SignedOrder } from "./order-tracker.js";
+import type { OrderTracker } from "./order-tracker.js";
 import { PromiseRouter } from "./promise-router.js";
-import { maxSubmitEnvelopeCount } from "./schema/messages.js";
+import { maxPacketSlotCount } from "./schema/messages.js";
 import type { ValidatorMessage } from "./schema/messages.js";
+import type { SentBundle } from "./sent-bundle.js";
 import { connectTimeoutMs } from "./session.js";
 import type { Session } from "./session.js";
 import type { LinkContext, ValidatorLink } from "./validator-link.js";
@@ -19,21 +19,34 @@ const busyOrderCount = 20;
 const rateWindowMs = 1000;
 const busyDurationMs = 60_000;
 const hedgeDelayMs = 5;
-// This many orders leave without waiting for the packet interval.
-const fullPacketOrderCount = 128;
 // A direct client goes through its ingress for this long when two leaders have no credit for it, or when no leader
 // has answered an order within `directTimeoutMs`.
 const lightDurationMs = 500;
 const directTimeoutMs = 100;
 
+/** Keeps the order of `bundles`, and counts each as a copy that is sent. */
+function splitIntoPackets(bundles: readonly SentBundle[]): SentBundle[][] {
+  const packets: SentBundle[][] = [];
+  let freeSlotCount = 0;
+  for (const bundle of bundles) {
+    if (bundle.slotCount > freeSlotCount) {
+      packets.push([]);
+      freeSlotCount = maxPacketSlotCount;
+    }
+    packets.at(-1)?.push(bundle);
+    freeSlotCount -= bundle.slotCount;
+    ++bundle.copyCount;
+  }
+  return packets;
+}
+
 export class OrderSender {
-  private readonly router = new PromiseRouter<SignedOrder>((leader) => this.findLink(leader) !== undefined);
+  private readonly router = new PromiseRouter<SentBundle>((leader) => this.findLink(leader) !== undefined);
   private readonly links: LeaderLinks;
-  private readonly unsentOrders = new Set<SignedOrder>();
-  /** Of the orders sent to leaders, oldest first. Answered ones are removed lazily. */
-  private readonly requestTimesMs = new Map<SignedOrder, number>();
+  /** Of the bundles sent to leaders, oldest first. Answered ones are removed lazily. */
+  private readonly requestTimesMs = new Map<SentBundle, number>();
   /** Leaders carry pre-confirmed orders, so in a stall those are sent again only if the next block lacks them. */
-  private promised: { readonly orders: SignedOrder[]; readonly height: bigint } | undefined;
+  private promised: { readonly bundles: SentBundle[]; readonly height: bigint } | undefined;
   private sealer: EnvelopeSealer | undefined;
   private timer: NodeJS.Timeout | undefined;
   private rateWindow = { startMs: -Infinity, orderCount: 0 };
@@ -61,19 +74,36 @@ export class OrderSender {
     return this.isDirectEnabled && performance.now() >= this.lightEndTimeMs && this.router.hasReachableLeaders();
   }
 
-  /** Call it on a new connection. */
-  resendOrders(): void {
-    const { head, stallHeight, activeTimeMs } = this.session;
-    const promised = this.tracker.listUnexpiredOrders(head.height).filter((signed) => this.tracker.isPromised(signed));
-    const unanswered = this.tracker.restartOrders(head.height, activeTimeMs);
-    this.promised = head.height === stallHeight ? { orders: promised, height: head.height } : undefined;
-    const orders = this.promised === undefined ? [...promised, ...unanswered] : unanswered;
-    this.sendOrders(orders.sort((left, right) => left.sequence - right.sequence));
+  /** New actions should wait until then, and share a bundle. */
+  get nextPacketTimeMs(): number {
+    return this.isDirect ? this.router.nextPacketTimeMs : -Infinity;
   }
 
-  sendOrders(orders: readonly SignedOrder[]): void {
-    for (const order of orders) this.unsentOrders.add(order);
-    this.flushOrders();
+  /** Call it on a new connection. */
+  resendBundles(): void {
+    const { head, stallHeight, activeTimeMs } = this.session;
+    const bundles = this.tracker.listUnexpiredBundles(head.height);
+    const isStalled = head.height === stallHeight;
+    this.tracker.restartConfirmationTimes(head.height, activeTimeMs);
+    this.promised = isStalled
+      ? { bundles: bundles.filter(({ isPromised }) => isPromised), height: head.height }
+      : undefined;
+    this.sendBundles(bundles.filter(({ isUnanswered, isPromised }) => isUnanswered || (isPromised && !isStalled)));
+  }
+
+  /** Between connections a direct client still asks the leaders, which carry its orders. */
+  sendBundles(bundles: readonly SentBundle[]): void {
+    const { isDirect } = this;
+    const nowMs = performance.now();
+    if (isDirect) this.requestPromises(bundles, nowMs);
+    else this.requestTimesMs.clear();
+    for (const packet of splitIntoPackets(bundles)) {
+      const envelopes = packet.map((bundle) => this.sealBundle(bundle));
+      this.session.link?.sendMessage({ kind: "submit", envelopes, needsPromises: !isDirect });
+    }
+    if (nowMs - this.rateWindow.startMs >= rateWindowMs) this.rateWindow = { startMs: nowMs, orderCount: 0 };
+    for (const { orders } of bundles) this.rateWindow.orderCount += orders.length;
+    if (this.rateWindow.orderCount >= busyOrderCount) this.busyEndTimeMs = nowMs + busyDurationMs;
   }
 
   handleMessage(message: ValidatorMessage, validator: number): void {
@@ -96,8 +126,8 @@ export class OrderSender {
   onTick(): void {
     const { link, validator, head } = this.session;
     if (link !== undefined && this.promised !== undefined && head.height > this.promised.height) {
-      this.sendOrders(
-        this.promised.orders.filter(({ order, expiryHeight }) => !order.isFinal && expiryHeight > head.height),
+      this.sendBundles(
+        this.promised.bundles.filter(({ isPromised, expiryHeight }) => isPromised && expiryHeight > head.height),
       );
       this.promised = undefined;
     }
@@ -108,7 +138,6 @@ export class OrderSender {
 
   close(): void {
     clearTimeout(this.timer);
-    this.unsentOrders.clear();
     this.requestTimesMs.clear();
     this.links.close();
   }
@@ -122,38 +151,16 @@ export class OrderSender {
     return validator?.index === leader && link !== undefined ? link : this.links.findLink(leader);
   }
 
-  /** Between connections a direct client still asks the leaders, which carry its orders. */
-  private flushOrders(): void {
-    const { isDirect, router } = this;
-    const nowMs = performance.now();
-    const isHeld = isDirect && nowMs < router.nextPacketTimeMs && this.unsentOrders.size < fullPacketOrderCount;
-    if (isHeld && this.unsentOrders.size > 0) {
-      this.scheduleFlush(router.nextPacketTimeMs - nowMs);
-      return;
-    }
-    const orders = [...this.unsentOrders];
-    this.unsentOrders.clear();
-    if (isDirect) this.requestPromises(orders, nowMs);
-    else this.requestTimesMs.clear();
-    for (const packet of this.sealPackets(orders)) {
-      const envelopes = packet.map(({ envelope }) => envelope);
-      this.session.link?.sendMessage({ kind: "submit", envelopes, needsPromises: !isDirect });
-    }
-    if (nowMs - this.rateWindow.startMs >= rateWindowMs) this.rateWindow = { startMs: nowMs, orderCount: 0 };
-    this.rateWindow.orderCount += orders.length;
-    if (this.rateWindow.orderCount >= busyOrderCount) this.busyEndTimeMs = nowMs + busyDurationMs;
-  }
-
-  private requestPromises(orders: readonly SignedOrder[], nowMs: number): void {
-    const newOrders = orders.filter((order) => this.tracker.isUnanswered(order) && !this.requestTimesMs.has(order));
-    for (const [leader, requested] of this.router.planRequests(newOrders, this.findOverdueOrders(nowMs), nowMs)) {
-      for (const packet of this.sealPackets(requested)) {
-        this.findLink(leader)?.sendMessage({ kind: "promiseRequest", orders: packet });
+  private requestPromises(bundles: readonly SentBundle[], nowMs: number): void {
+    const newBundles = bundles.filter((bundle) => bundle.isUnanswered && !this.requestTimesMs.has(bundle));
+    for (const [leader, requested] of this.router.planRequests(newBundles, this.findOverdueBundles(nowMs), nowMs)) {
+      for (const packet of splitIntoPackets(requested)) {
+        this.findLink(leader)?.sendMessage({ kind: "promiseRequest", bundles: packet.map(({ plain }) => plain) });
       }
     }
     const sendTimeMs = performance.now();
-    for (const order of newOrders) this.requestTimesMs.set(order, sendTimeMs);
-    if (this.requestTimesMs.size > 0) this.scheduleFlush(hedgeDelayMs);
+    for (const bundle of newBundles) this.requestTimesMs.set(bundle, sendTimeMs);
+    if (this.requestTimesMs.size > 0) this.scheduleHedge();
     // An ingress that is silent too is no better path.
     const { lastReplyTimeMs, answers } = this.session;
     const startMs = Math.max(this.tracker.getOldestUnconfirmedTimeMs() ?? Infinity, answers.sharedSilenceTimeMs);
@@ -162,41 +169,33 @@ export class OrderSender {
     if (waitMs > this.session.scaleTimeout(directTimeoutMs)) this.lightEndTimeMs = nowMs + lightDurationMs;
   }
 
-  private findOverdueOrders(nowMs: number): SignedOrder[] {
-    const overdue: SignedOrder[] = [];
-    for (const [order, timeMs] of this.requestTimesMs) {
+  private findOverdueBundles(nowMs: number): SentBundle[] {
+    const overdue: SentBundle[] = [];
+    let slotCount = 0;
+    for (const [bundle, timeMs] of this.requestTimesMs) {
+      if (!bundle.isUnanswered) {
+        this.requestTimesMs.delete(bundle);
+        continue;
+      }
+      slotCount += bundle.slotCount;
       // A longer backlog is a queue, which more copies would only lengthen.
-      if (overdue.length === maxSubmitEnvelopeCount) break;
-      if (!this.tracker.isUnanswered(order)) this.requestTimesMs.delete(order);
-      else if (nowMs - timeMs >= hedgeDelayMs) overdue.push(order);
-      else break;
+      if (slotCount > maxPacketSlotCount || nowMs - timeMs < hedgeDelayMs) break;
+      overdue.push(bundle);
     }
     return overdue;
   }
 
   /** Timers run before sockets are read. `setImmediate` runs after, so a reply that has arrived is not overdue. */
-  private scheduleFlush(delayMs: number): void {
+  private scheduleHedge(): void {
     clearTimeout(this.timer);
-    this.timer = setTimeout(() => setImmediate(() => this.flushOrders()), Math.ceil(delayMs));
+    this.timer = setTimeout(() => setImmediate(() => this.sendBundles([])), hedgeDelayMs);
   }
 
-  private *sealPackets(orders: readonly SignedOrder[]): Generator<SealedOrder[]> {
-    for (let start = 0; start < orders.length; start += maxSubmitEnvelopeCount) {
-      const sealer = this.getSealer();
-      yield orders.slice(start, start + maxSubmitEnvelopeCount).map((order) => {
-        ++order.copyCount;
-        if (order.sealed?.keyEpoch === sealer.epoch) return order.sealed;
-        const envelope = sealer.sealAction(order.action);
-        order.witnessDigest ??= computeWitnessDigest(order.action, envelope);
-        order.sealed = {
-          keyEpoch: sealer.epoch,
-          envelope,
-          plaintext: encodePlaintext(order.action),
-          proof: getProof(envelope),
-        };
-        return order.sealed;
-      });
-    }
+  private sealBundle(bundle: SentBundle): Uint8Array {
+    const sealer = this.getSealer();
+    if (bundle.sealed?.keyEpoch !== sealer.epoch)
+      bundle.sealed = { keyEpoch: sealer.epoch, envelope: sealer.sealBundle(bundle.plain) };
+    return bundle.sealed.envelope;
   }
 
   private getSealer(): EnvelopeSealer {
@@ -204,7 +203,7 @@ export class OrderSender {
     const epoch = this.session.keyEpoch;
     if (this.sealer?.epoch !== epoch) {
       const key = { chainId: verifier.chainId, epoch, publicKey: verifier.getEpochKeys(epoch).envelopeKey };
-      this.sealer = new EnvelopeSealer(key, new Prover(verifier.genesis.proofIterationCount));
+      this.sealer = new EnvelopeSealer(key);
     }
     return this.sealer;
   }

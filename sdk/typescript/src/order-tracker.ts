@@ -3,35 +3,13 @@
 import { equalBytes } from "@noble/curves/utils.js";
 
 import { ActionStream } from "./action-stream.js";
-import type { SequencedAction } from "./action-stream.js";
 import { formatHex } from "./bytes.js";
 import { maxExpiryBlocks } from "./chain-head.js";
-import type { SignedAction } from "./crypto/envelope.js";
 import { HeldPromises } from "./held-promises.js";
-import type { LeaderAnswer, Order } from "./order.js";
+import type { FinalProgress, LeaderAnswer } from "./order.js";
 import type { AdmissionRefusal, OpenRound, OrderFingerprint } from "./schema/messages.js";
 import type { AccountUpdate } from "./schema/trading.js";
-
-/** What an ingress gets of an order, and what a leader gets. */
-export interface SealedOrder {
-  readonly keyEpoch: number;
-  readonly envelope: Uint8Array;
-  readonly plaintext: Uint8Array;
-  readonly proof: Uint8Array;
-}
-
-export interface SignedOrder extends SequencedAction {
-  readonly order: Order;
-  readonly action: SignedAction;
-  readonly expiryHeight: bigint;
-  /** Set when the order is first sealed. */
-  witnessDigest: Uint8Array | undefined;
-  sealed: SealedOrder | undefined;
-  /** Of the copies sent to ingresses and leaders. A refusal rules out a promise only if there is one copy. */
-  copyCount: number;
-  /** Set when it is tracked. No block up to it holds the order. */
-  sendHeight?: bigint;
-}
+import type { SentBundle, SignedOrder } from "./sent-bundle.js";
 
 export class OrderTracker {
   /** The highest update that is proven to exist. Above `deliveredHeight`, it marks a gap. */
@@ -43,8 +21,10 @@ export class OrderTracker {
   private registeredHeight: bigint | undefined;
   /** Of an order that would be dropped, were it not for such a refusal. */
   unsearchedExpiryHeight: bigint | undefined;
-  // By order id, in the order of signing.
-  private readonly unresolved = new Map<string, SignedOrder>();
+  /** By order id. */
+  private readonly unresolved = new Map<string, { readonly signed: SignedOrder; readonly bundle: SentBundle }>();
+  // By bundle id, in the order of signing.
+  private readonly bundles = new Map<string, SentBundle>();
   private readonly unconfirmedSendTimesMs = new Map<string, number>();
   private readonly heldPromises = new HeldPromises();
 
@@ -66,83 +46,68 @@ export class OrderTracker {
     return this.unconfirmedSendTimesMs.values().next().value;
   }
 
-  getSendTimeMs(orderId: Uint8Array): number | undefined {
-    return this.unconfirmedSendTimesMs.get(formatHex(orderId));
+  getSendTimeMs(bundle: SentBundle): number | undefined {
+    return this.unconfirmedSendTimesMs.get(bundle.id);
   }
 
   hasOrderExpiredAt(height: bigint): boolean {
-    for (const { expiryHeight } of this.unresolved.values()) {
+    for (const { expiryHeight } of this.bundles.values()) {
       if (expiryHeight <= height && expiryHeight > this.deliveredHeight) return true;
     }
     return false;
   }
 
-  addOrder(signed: SignedOrder, nowMs: number): void {
-    const id = (signed.order.id = formatHex(signed.action.commitment));
-    signed.sendHeight = this.deliveredHeight;
-    this.unresolved.set(id, signed);
-    this.unconfirmedSendTimesMs.set(id, nowMs);
+  addBundle(bundle: SentBundle, nowMs: number): void {
+    bundle.sendHeight = this.deliveredHeight;
+    for (const signed of bundle.orders) this.unresolved.set(signed.order.id as string, { signed, bundle });
+    this.bundles.set(bundle.id, bundle);
+    this.unconfirmedSendTimesMs.set(bundle.id, nowMs);
   }
 
   /** In the order of signing. */
-  listUnexpiredOrders(verifiedHeight: bigint): SignedOrder[] {
-    return [...this.unresolved.values()].filter(({ expiryHeight }) => expiryHeight > verifiedHeight);
+  listUnexpiredBundles(verifiedHeight: bigint): SentBundle[] {
+    return [...this.bundles.values()].filter(({ expiryHeight }) => expiryHeight > verifiedHeight);
   }
 
-  /** Returns the unanswered orders to send on a new connection, and restarts their confirmation times. */
-  restartOrders(verifiedHeight: bigint, nowMs: number): SignedOrder[] {
+  /** Restarts the confirmation times of the unanswered bundles, which are sent again on a new connection. */
+  restartConfirmationTimes(verifiedHeight: bigint, nowMs: number): void {
     this.unconfirmedSendTimesMs.clear();
-    const orders = this.listUnexpiredOrders(verifiedHeight).filter((signed) => this.isUnanswered(signed));
-    for (const signed of orders) {
-      this.unconfirmedSendTimesMs.set(formatHex(signed.action.commitment), nowMs);
+    for (const { id, isUnanswered } of this.listUnexpiredBundles(verifiedHeight)) {
+      if (isUnanswered) this.unconfirmedSendTimesMs.set(id, nowMs);
     }
-    return orders;
   }
 
-  isUnanswered(signed: SignedOrder): boolean {
-    return signed.order.progress.state === "sent";
+  /** Returns the bundle if a promise would be news. One of another witness does not count, as that copy may be invalid. */
+  findAwaitingBundle({ orderId, witnessDigest }: OrderFingerprint): SentBundle | undefined {
+    const bundle = this.bundles.get(formatHex(orderId));
+    if (bundle?.state !== "sent" && bundle?.state !== "preconfirmed") return undefined;
+    return equalBytes(bundle.plain.witnessDigest, witnessDigest) ? bundle : undefined;
   }
 
-  isPromised({ order }: SignedOrder): boolean {
-    return order.progress.state === "preconfirmed";
-  }
-
-  /** A promise of another witness does not count, because that copy may be invalid. */
-  awaitsPromise({ orderId, witnessDigest }: OrderFingerprint): boolean {
-    const signed = this.unresolved.get(formatHex(orderId));
-    if (signed?.witnessDigest === undefined) return false;
-    const { progress, sequenced } = signed.order;
-    return progress.state !== "refused" && sequenced === undefined && equalBytes(signed.witnessDigest, witnessDigest);
-  }
-
-  /** Call it only for an order that awaits a promise. */
-  addPromise(orderId: Uint8Array, answer: LeaderAnswer, sender: number): void {
-    const id = formatHex(orderId);
-    const signed = this.unresolved.get(id);
-    if (signed === undefined) return;
-    this.unconfirmedSendTimesMs.delete(id);
-    if (this.isUnanswered(signed)) signed.order.setAnswer({ state: "preconfirmed", ...answer });
+  /** `bundle` comes from `findAwaitingBundle`. */
+  addPromise(bundle: SentBundle, answer: LeaderAnswer, sender: number): void {
+    this.unconfirmedSendTimesMs.delete(bundle.id);
+    if (bundle.state === "sent") bundle.setPreconfirmed(answer);
     if (this.heldPromises.mustHold(sender, answer)) {
-      this.heldPromises.addPromise(id, sender, answer);
+      this.heldPromises.addPromise(bundle.id, sender, answer);
     } else {
-      this.heldPromises.takePromise(id);
-      signed.order.setSequenced({ state: "sequenced", ...answer });
+      this.heldPromises.takePromise(bundle.id);
+      bundle.setSequenced(answer);
     }
   }
 
   addOpenRound(sender: number, round: OpenRound): void {
     for (const [id, answer] of this.heldPromises.releasePromises(sender, round))
-      this.unresolved.get(id)?.order.setSequenced({ state: "sequenced", ...answer });
+      this.bundles.get(id)?.setSequenced(answer);
   }
 
-  /** Returns false if the order is unknown or already has an answer. */
-  addRefusal(orderId: Uint8Array, reason: AdmissionRefusal): boolean {
-    const id = formatHex(orderId);
-    const signed = this.unresolved.get(id);
-    if (signed === undefined || !this.isUnanswered(signed)) return false;
-    this.unconfirmedSendTimesMs.delete(id);
-    if (signed.copyCount <= 1) this.stream.stopWaitingFor(signed.sequence);
-    signed.order.setAnswer({ state: "refused", reason });
+  /** Returns false if the bundle is unknown or already has an answer. */
+  addRefusal(bundleId: Uint8Array, reason: AdmissionRefusal): boolean {
+    const bundle = this.bundles.get(formatHex(bundleId));
+    if (bundle?.isUnanswered !== true) return false;
+    this.unconfirmedSendTimesMs.delete(bundle.id);
+    if (bundle.copyCount <= 1) for (const { sequence } of bundle.orders) this.stream.stopWaitingFor(sequence);
+    bundle.setRefused(reason);
     return true;
   }
 
@@ -170,14 +135,13 @@ export class OrderTracker {
     );
     for (const { orderId, refusal, firstEventIndex, eventCount } of update.outcomes) {
       const range = [firstEventIndex, firstEventIndex + eventCount] as const;
-      const id = formatHex(orderId);
-      const signed = this.unresolved.get(id);
-      if (signed === undefined) continue;
+      const entry = this.unresolved.get(formatHex(orderId));
+      if (entry === undefined) continue;
+      const { signed, bundle } = entry;
       this.stream.recordOutcome(signed, refusal?.reason);
       this.onEnd("saved");
-      const answer = this.heldPromises.takePromise(id);
-      if (answer !== undefined) signed.order.setSequenced({ state: "sequenced", ...answer });
-      this.removeOrder(id)?.setFinal({
+      if (bundle.state !== "included") this.markIncluded(bundle);
+      this.resolveOrder(signed, bundle, {
         state: "saved",
         height: update.height,
         timeMs,
@@ -186,6 +150,13 @@ export class OrderTracker {
         stealthAddresses: addresses.slice(...range).filter((address) => address !== undefined),
       });
     }
+  }
+
+  private markIncluded(bundle: SentBundle): void {
+    const answer = this.heldPromises.takePromise(bundle.id);
+    if (answer !== undefined) bundle.setSequenced(answer);
+    bundle.state = "included";
+    this.unconfirmedSendTimesMs.delete(bundle.id);
   }
 
   /** More than a third of stake says that the account's latest update up to `height` is at `updateHeight`. */
@@ -206,9 +177,8 @@ export class OrderTracker {
   }
 
   abandonOrders(reason: string): void {
-    for (const id of this.unresolved.keys()) {
-      this.removeOrder(id)?.setFinal({ state: "unknown", reason });
-    }
+    for (const { signed, bundle } of this.unresolved.values())
+      this.resolveOrder(signed, bundle, { state: "unknown", reason });
   }
 
   private addKnownUpdate(height: bigint): void {
@@ -218,27 +188,34 @@ export class OrderTracker {
   private advanceTo(height: bigint, searchedExpiryHeight?: bigint): void {
     this.deliveredHeight = height;
     this.unsearchedExpiryHeight = undefined;
-    for (const [id, signed] of this.unresolved) {
-      if (signed.expiryHeight > height && !this.stream.isSkipped(signed)) continue;
+    for (const bundle of this.bundles.values()) {
+      const { expiryHeight, sendHeight } = bundle;
+      const isExpired = expiryHeight <= height;
+      const ended = bundle.orders.filter(
+        (signed) => !signed.order.isFinal && (isExpired || this.stream.isSkipped(signed)),
+      );
+      if (ended.length === 0) continue;
       const unregisteredHeight = this.unregisteredHeight ?? -Infinity;
       const mayBeRefused =
-        (signed.sendHeight ?? 0n) < unregisteredHeight &&
-        signed.expiryHeight - BigInt(maxExpiryBlocks) <= unregisteredHeight;
-      if (mayBeRefused && signed.expiryHeight !== searchedExpiryHeight) {
-        this.unsearchedExpiryHeight ??= signed.expiryHeight;
+        sendHeight < unregisteredHeight && expiryHeight - BigInt(maxExpiryBlocks) <= unregisteredHeight;
+      if (mayBeRefused && expiryHeight !== searchedExpiryHeight) {
+        this.unsearchedExpiryHeight ??= expiryHeight;
         continue;
       }
-      this.stream.stopWaitingFor(signed.sequence);
-      if (signed.order.progress.state !== "refused") this.onEnd("dropped");
-      this.removeOrder(id)?.setFinal({ state: "dropped" });
+      if (bundle.state !== "refused") this.onEnd("dropped");
+      for (const signed of ended) {
+        this.stream.stopWaitingFor(signed.sequence);
+        this.resolveOrder(signed, bundle, { state: "dropped" });
+      }
     }
   }
 
-  private removeOrder(id: string): Order | undefined {
-    const order = this.unresolved.get(id)?.order;
-    this.heldPromises.takePromise(id);
-    this.unresolved.delete(id);
-    this.unconfirmedSendTimesMs.delete(id);
-    return order;
+  private resolveOrder({ order }: SignedOrder, bundle: SentBundle, final: FinalProgress): void {
+    this.unresolved.delete(order.id as string);
+    order.setFinal(final);
+    if (--bundle.unresolvedCount > 0) return;
+    this.bundles.delete(bundle.id);
+    this.heldPromises.takePromise(bundle.id);
+    this.unconfirmedSendTimesMs.delete(bundle.id);
   }
 }

@@ -42,6 +42,8 @@ export type OrderProgress = { readonly state: "queued" | "sent" } | AnsweredProg
 export interface OrderHandle {
   /** The commitment in hexadecimal, once the action is signed. */
   readonly id: string | undefined;
+  /** The `id` of the first action that it was signed with. A promise's `orders` name the whole bundle by it. */
+  readonly bundleId: string | undefined;
   readonly progress: OrderProgress;
   /** Set once the priority of a pre-confirmed order is fixed. `progress` stays `preconfirmed`. */
   readonly sequenced: SequencedProgress | undefined;
@@ -59,6 +61,7 @@ const defaultTimeoutMs = 30_000;
 
 export class Order implements OrderHandle {
   id: string | undefined;
+  bundleId: string | undefined;
   sequenced: SequencedProgress | undefined;
   private answer: AnsweredProgress | undefined;
   private final: FinalProgress | undefined;

@@ -22,7 +22,6 @@ import type { Check } from "./argument-checks.js";
 import { CertificateRelay } from "./certificate-relay.js";
 import { defaultExpiryBlocks, maxExpiryBlocks } from "./chain-head.js";
 import { ChainVerifier } from "./chain-verifier.js";
-import { encodeExactly } from "./codec.js";
 import type { Signer, TraderKeys } from "./crypto/keys.js";
 import { SigningKey } from "./crypto/schnorr.js";
 import { StealthChannel } from "./crypto/stealth.js";
@@ -35,12 +34,18 @@ import { Order } from "./order.js";
 import type { OrderHandle } from "./order.js";
 import { RequestOffsets } from "./request-offsets.js";
 import type { Genesis } from "./schema/chain.js";
-import { AccountSnapshot, ActionBody, MarketsSnapshot, PlaceOrder, TradingAction } from "./schema/trading.js";
-import type { AccountOperation, AccountUpdate } from "./schema/trading.js";
-import { maxSigningThreadCount, SigningPool } from "./signing-pool.js";
-import type { QueuedOrder } from "./signing-queue.js";
+import { AccountSnapshot, MarketsSnapshot } from "./schema/trading.js";
+import type { AccountUpdate, PlaceOrder } from "./schema/trading.js";
 import { SnapshotRead } from "./snapshot-read.js";
 import type { ReadContext, ReadQuery } from "./snapshot-read.js";
+import {
+  encodeBatch,
+  encodeRegistration,
+  encodeSingleOperation,
+  makeCancellation,
+  makePlacement,
+} from "./submission.js";
+import type { Amendment, BatchOperation, EncodedBatch, Operation, OrderRequest } from "./submission.js";
 import { openTlsTransport, parseAddress } from "./transport.js";
 import type { OpenTransport } from "./transport.js";
 import type { LinkContext, ValidatorLink } from "./validator-link.js";
@@ -60,7 +65,7 @@ export interface TraderOptions {
   readonly promisePath?: PromisePath;
   /** Updates above this height are delivered. By default, those from the time of connecting. */
   readonly resumeAfter?: bigint;
-  /** At most 4. With 0, the default, orders are signed on the event loop. */
+  /** Accepted for programs of release 0.5.0. It has no effect, because a bundle of up to 128 actions needs one signature. */
   readonly signingThreadCount?: number;
   /** How long an action may wait to be signed before it ends as `not_sent`. The default is 10,000. */
   readonly queueTimeoutMs?: number;
@@ -92,11 +97,6 @@ export interface TraderEvents {
   validatorFailure: [cause: Error, validator: number | undefined];
 }
 
-export type Operation = TradingAction | Exclude<AccountOperation, { kind: "trading" }>;
-export type OrderRequest = Pick<PlaceOrder, "clientOrderId" | "market" | "side" | "size"> & Partial<PlaceOrder>;
-/** `totalSize` includes what has already filled. A field that is left out keeps its value. */
-export type Amendment = Pick<PlaceOrder, "clientOrderId" | "market"> & { price?: bigint; totalSize?: bigint };
-
 /** A number in its place stands for `expiryBlocks`. */
 export interface SubmitOptions {
   /** From 1 to 40, counted from signing. The default is 8. */
@@ -105,22 +105,17 @@ export interface SubmitOptions {
   readonly requiresPredecessor?: boolean;
 }
 
+export interface BatchOptions extends SubmitOptions {
+  /** The operations are `cancelOrder`s and then post-only orders, which are placed only if every operation succeeds. */
+  readonly isAtomic?: boolean;
+}
+
 const defaultTimeoutMs = 10_000;
 const maxPendingOrderCount = 200_000;
 const firstTransferTimeoutMs = 4000;
 const maxReadExtensionMs = 300_000;
 const pollIntervalMs = 5;
 const staleReadDelayMs = 20;
-const orderDefaults = {
-  price: 0n,
-  timeInForce: "gtc",
-  reduceOnly: false,
-  type: "limit",
-  maxSlippageBps: 0,
-  trigger: "none",
-  triggerPrice: 0n,
-} as const;
-const marketOrderDefaults = { ...orderDefaults, timeInForce: "ioc", maxSlippageBps: 500 } as const;
 
 const checkTraderOptions = createArgumentCheck("new Trader", {
   options: objectOf<TraderOptions>({
@@ -130,7 +125,7 @@ const checkTraderOptions = createArgumentCheck("new Trader", {
     preferredValidator: optional(integerIn(0, 2 ** 16 - 1)),
     promisePath: optional(oneOf(promisePaths)),
     resumeAfter: optional(satisfying("a bigint from 0", (value) => typeof value === "bigint" && value >= 0n)),
-    signingThreadCount: optional(integerIn(0, maxSigningThreadCount)),
+    signingThreadCount: optional(integerIn(0, 4)),
     queueTimeoutMs: optional(milliseconds),
     timeoutMs: optional(milliseconds),
     openTransport: optional(anyFunction),
@@ -139,12 +134,13 @@ const checkTraderOptions = createArgumentCheck("new Trader", {
 // The last three are those of every EventEmitter.
 const checkEventName = oneOf(["update", "status", "validatorFailure", "error", "newListener", "removeListener"]);
 const checkExpiryBlocks = optional(integerIn(1, maxExpiryBlocks));
-const checkSubmitFields = objectOf<SubmitOptions>({
-  expiryBlocks: checkExpiryBlocks,
-  requiresPredecessor: optional(anyBoolean),
-});
-const checkSubmitOptions: Check = (value, path) =>
-  typeof value === "object" ? checkSubmitFields(value, path) : checkExpiryBlocks(value, `${path}.expiryBlocks`);
+const submitFields = { expiryBlocks: checkExpiryBlocks, requiresPredecessor: optional(anyBoolean) };
+const orExpiryBlocks =
+  (checkFields: Check): Check =>
+  (value, path) =>
+    typeof value === "object" ? checkFields(value, path) : checkExpiryBlocks(value, `${path}.expiryBlocks`);
+const checkSubmitOptions = orExpiryBlocks(objectOf<SubmitOptions>(submitFields));
+const checkBatchOptions = orExpiryBlocks(objectOf<BatchOptions>({ ...submitFields, isAtomic: optional(anyBoolean) }));
 
 /** The codec checks the other fields of an operation as it encodes them. */
 function operationOf(kind: Operation["kind"]): Check {
@@ -155,30 +151,12 @@ function operationOf(kind: Operation["kind"]): Check {
   };
 }
 
-/** Returns a copy of `order` with the default of each optional field that is absent or undefined. */
-function applyOrderDefaults(order: OrderRequest): PlaceOrder {
-  const defaults = order.type === "market" ? marketOrderDefaults : orderDefaults;
-  // A spread that overrides fields takes V8's slow path, at about 5 µs.
-  const fields: Record<string, unknown> = Object.assign({}, defaults, order);
-  for (const name in defaults) {
-    if (fields[name] === undefined) fields[name] = defaults[name as keyof typeof defaults];
-  }
-  return fields as PlaceOrder;
-}
-
 function getMaxHeight(...heights: bigint[]): bigint {
   return heights.reduce((max, height) => (height > max ? height : max));
 }
 
-function getActionKind(body: ActionBody): QueuedOrder["kind"] {
-  if (body.kind === "register") return "register";
-  const { operation } = body;
-  return operation.kind === "trading" && operation.action.kind === "cancelOrder" ? "namedCancel" : "ordered";
-}
-
 export class Trader extends EventEmitter<TraderEvents> {
   private readonly context: LinkContext;
-  private readonly pool: SigningPool;
   private readonly client: AccountClient;
   private readonly readContext: ReadContext;
   private closeReason: string | undefined;
@@ -203,9 +181,8 @@ export class Trader extends EventEmitter<TraderEvents> {
       loginSigner: new LoginSigner(verifier, signer),
       transferTimeoutMs: firstTransferTimeoutMs,
     };
-    this.pool = new SigningPool(signer.key, options.signingThreadCount ?? 0);
     // Listeners run in microtasks, where an exception of theirs cannot pass for a validator's fault.
-    this.client = new AccountClient(this.context, this.pool, options.resumeAfter, promisePath, {
+    this.client = new AccountClient(this.context, options.resumeAfter, promisePath, {
       onUpdate: (update) => {
         this.pendingUpdates.push(update);
         queueMicrotask(() => this.emit("update", this.pendingUpdates.shift() as AccountUpdate));
@@ -237,7 +214,6 @@ export class Trader extends EventEmitter<TraderEvents> {
   @checked({})
   async connect(): Promise<this> {
     try {
-      await this.pool.startThreads();
       if (this.closeReason === undefined)
         void this.client.session.run(this.options.seeds, this.options.preferredValidator);
       const { verifier } = this.context;
@@ -261,7 +237,6 @@ export class Trader extends EventEmitter<TraderEvents> {
   close(reason = "the trader was closed"): void {
     this.closeReason ??= reason;
     this.client.stop(this.closeReason);
-    this.pool.close();
     this.reportState();
   }
 
@@ -289,46 +264,36 @@ export class Trader extends EventEmitter<TraderEvents> {
 
   /** Returns at once. Actions execute in the order submitted or not at all, except that a `cancelOrder` never waits. */
   @checked({ operation: anyObject, options: checkSubmitOptions })
-  submitOperation(operation: Operation, options: SubmitOptions | number = {}): OrderHandle {
-    if (operation.kind === "amendOrder" && operation.price === undefined && operation.totalSize === undefined) {
-      // A misspelled field is the more specific error.
-      encodeExactly(TradingAction, operation);
-      throw new TypeError("amendOrder: the amendment must have price or totalSize");
-    }
-    const isTrading =
-      operation.kind !== "authorizeKey" && operation.kind !== "revokeKey" && operation.kind !== "withdraw";
-    const wrapped = isTrading ? ({ kind: "trading", action: operation } as const) : operation;
-    return this.enqueueAction(
-      { kind: "account", account: this.context.signer.accountId, operation: wrapped },
-      typeof options === "object" ? options : { expiryBlocks: options },
-    );
+  submitOperation(operation: Operation, options?: SubmitOptions | number): OrderHandle {
+    return this.enqueueOperation(operation, options);
+  }
+
+  /**
+   * Sends up to 128 operations in one bundle, which validators promise or refuse whole. Returns a handle for each. If it
+   * throws, none is sent. `requiresPredecessor` applies to each operation.
+   */
+  @checked({ operations: arrayOf(anyObject), options: checkBatchOptions })
+  submitBatch(operations: readonly BatchOperation[], options?: BatchOptions | number): OrderHandle[] {
+    const isAtomic = typeof options === "object" && options.isAtomic === true;
+    return [...this.enqueueBatch(encodeBatch(operations, isAtomic), options)];
   }
 
   /** The defaults are a `gtc` limit order, or for `type: "market"` an `ioc` within 5% of the mark. */
   @checked({ order: operationOf("placeOrder"), options: checkSubmitOptions })
   placeOrder(order: OrderRequest, options?: SubmitOptions | number): OrderHandle {
-    const terms = applyOrderDefaults(order);
-    if (terms.type === "limit" && terms.maxSlippageBps !== 0) {
-      throw new TypeError(`placeOrder: order.maxSlippageBps is ${terms.maxSlippageBps}, but a limit order takes none`);
-    }
-    return this.submitOperation(Object.assign(terms, { kind: "placeOrder" } as const), options);
+    return this.enqueueOperation(makePlacement(order), options);
   }
 
   /** Takes the two fields that name an order, or a whole order as it was placed or read. */
   @checked({ order: operationOf("cancelOrder"), options: checkSubmitOptions })
   cancelOrder(order: Pick<PlaceOrder, "clientOrderId" | "market">, options?: SubmitOptions | number): OrderHandle {
-    if (!("side" in order && "size" in order)) return this.submitOperation({ ...order, kind: "cancelOrder" }, options);
-    encodeExactly(PlaceOrder, applyOrderDefaults(order as OrderRequest));
-    return this.submitOperation(
-      { kind: "cancelOrder", clientOrderId: order.clientOrderId, market: order.market },
-      options,
-    );
+    return this.enqueueOperation(makeCancellation(order), options);
   }
 
   /** Changes a resting order's price or total size. A fill that comes first never makes the order exceed that size. */
   @checked({ amendment: operationOf("amendOrder"), options: checkSubmitOptions })
   amendOrder({ price, totalSize, ...order }: Amendment, options?: SubmitOptions | number): OrderHandle {
-    return this.submitOperation({ ...order, price, totalSize, kind: "amendOrder" }, options);
+    return this.enqueueOperation({ ...order, price, totalSize, kind: "amendOrder" }, options);
   }
 
   /** Creates the account of `keys`, which must be this trader's signer. */
@@ -344,7 +309,10 @@ export class Trader extends EventEmitter<TraderEvents> {
       viewerKey,
     );
     const keys = { spendKey: viewerKey.spendPublicKey, viewerKey: new SigningKey(viewerKey.secret).publicKey };
-    return this.enqueueAction({ kind: "register", ...keys, possessionProof }, { expiryBlocks });
+    return this.enqueueBatch(
+      encodeRegistration({ kind: "register", ...keys, possessionProof }),
+      expiryBlocks,
+    )[0] as Order;
   }
 
   /** More than a third of stake has given this answer. */
@@ -374,23 +342,22 @@ export class Trader extends EventEmitter<TraderEvents> {
     return this.readSnapshot({ subject: "account", codec: AccountSnapshot, request });
   }
 
-  private enqueueAction(body: ActionBody, options: SubmitOptions): OrderHandle {
-    const { expiryBlocks = defaultExpiryBlocks, requiresPredecessor = false } = options;
+  private enqueueOperation(operation: Operation, options: SubmitOptions | number | undefined): Order {
+    return this.enqueueBatch(encodeSingleOperation(operation), options)[0] as Order;
+  }
+
+  private enqueueBatch(batch: EncodedBatch, options: SubmitOptions | number | undefined): readonly Order[] {
+    const { expiryBlocks = defaultExpiryBlocks, requiresPredecessor = false } =
+      typeof options === "object" ? options : { expiryBlocks: options };
     if (this.closeReason !== undefined) throw new Error(this.closeReason);
-    if (this.client.queue.length + this.client.tracker.unresolvedCount >= maxPendingOrderCount) {
-      throw new RangeError(`${maxPendingOrderCount} orders are unresolved, which is the limit`);
+    const { queue, tracker } = this.client;
+    if (queue.length + tracker.unresolvedCount + batch.actions.length > maxPendingOrderCount) {
+      throw new RangeError(`more than ${maxPendingOrderCount} orders would be unresolved, which is the limit`);
     }
-    const order = new Order(this.describeStatus);
+    const orders = batch.actions.map(() => new Order(this.describeStatus));
     const deadlineMs = performance.now() + (this.options.queueTimeoutMs ?? defaultTimeoutMs);
-    this.client.queue.addOrder({
-      order,
-      body: encodeExactly(ActionBody, body),
-      kind: getActionKind(body),
-      requiresPredecessor,
-      expiryBlocks,
-      deadlineMs,
-    });
-    return order;
+    queue.addSubmission({ batch, orders, requiresPredecessor, expiryBlocks, deadlineMs });
+    return orders;
   }
 
   /** Unless the chain is stalled, it returns no state from below a height that this trader has reported. */

@@ -61,14 +61,14 @@ test("C56: an unknown option, an unknown event and a value of the wrong type are
 
 test("C58: an optional field that is undefined counts as absent", (context) => {
   const trader = createTrader(context);
-  const submitOperation = context.mock.method(trader, "submitOperation");
+  const addSubmission = context.mock.method(trader.client.queue, "addSubmission");
   const optionalNames = ["price", "timeInForce", "reduceOnly", "type", "maxSlippageBps", "trigger", "triggerPrice"];
   const undefinedFields = Object.fromEntries(optionalNames.map((name) => [name, undefined]));
   for (const request of [order, { ...reference, side: "buy", size: 1n, type: "market" }]) {
     for (const method of ["placeOrder", "cancelOrder"]) {
       trader[method](request);
       trader[method](Object.freeze({ ...undefinedFields, ...request }));
-      const [expected, actual] = submitOperation.mock.calls.slice(-2).map((call) => call.arguments[0]);
+      const [expected, actual] = addSubmission.mock.calls.slice(-2).map((call) => call.arguments[0].batch);
       assert.deepEqual(actual, expected);
     }
   }

@@ -5,24 +5,21 @@ import { test } from "node:test";
 import { Devnet, waitUntil } from "../../../tests/harness/devnet.js";
 import { OrderTracker } from "../dist/order-tracker.js";
 import { Order } from "../dist/order.js";
-import { allocateClientOrderId, connectTrader, interceptMessages, readKeys, timeoutMs } from "./support.js";
+import { allocateClientOrderId, connectTrader, interceptMessages, readKeys, timeoutMs, trackBundle } from "./support.js";
 
-const orderId = Uint8Array.of(1);
 const makeAnswer = (round) => ({ evidence: { promise: { epoch: 1, round } } });
 const makeProgress = (state, round) => ({ state, ...makeAnswer(round) });
 
-/** Validator 2 has promised an order for round 11 while round 10 is open. */
+/** Validator 2 has promised a bundle for round 11 while round 10 is open. */
 function holdPromise() {
   const tracker = new OrderTracker(0n, () => {});
-  const order = new Order(() => "");
-  const signed = { order, action: { commitment: orderId }, expiryHeight: 8n, sequence: 1 };
-  tracker.addOrder(signed, 0);
+  const { bundle, orders: [, order] } = trackBundle(tracker, ["01", "02"], 8n);
   tracker.addOpenRound(2, { epoch: 1, round: 10n });
-  tracker.addPromise(orderId, makeAnswer(11n), 2);
+  tracker.addPromise(bundle, makeAnswer(11n), 2);
   assert.deepEqual(order.progress, makeProgress("preconfirmed", 11n));
   assert.equal(order.sequenced, undefined);
-  assert.ok(!tracker.isUnanswered(signed));
-  return { tracker, order };
+  assert.ok(!bundle.isUnanswered);
+  return { tracker, bundle, order };
 }
 
 test("only the sender of a held promise releases it", () => {
@@ -34,16 +31,16 @@ test("only the sender of a held promise releases it", () => {
 });
 
 test("the promise of the open round replaces a held one", () => {
-  const { tracker, order } = holdPromise();
+  const { tracker, bundle, order } = holdPromise();
   tracker.addOpenRound(1, { epoch: 1, round: 10n });
-  tracker.addPromise(orderId, makeAnswer(10n), 1);
+  tracker.addPromise(bundle, makeAnswer(10n), 1);
   tracker.addOpenRound(2, { epoch: 1, round: 11n });
   assert.deepEqual(order.sequenced, makeProgress("sequenced", 10n));
 });
 
 test("O1: the promise of a sender that names no round is held until that sender opens it", () => {
-  const { tracker, order } = holdPromise();
-  tracker.addPromise(orderId, makeAnswer(12n), 3);
+  const { tracker, bundle, order } = holdPromise();
+  tracker.addPromise(bundle, makeAnswer(12n), 3);
   tracker.addOpenRound(0, { epoch: 1, round: 12n });
   assert.equal(order.sequenced, undefined);
   tracker.addOpenRound(3, { epoch: 1, round: 12n });

@@ -10,15 +10,11 @@ import { decode, encode, openTlsTransport } from "@tuvalo/sdk";
 import { Devnet, waitUntil } from "../../../tests/harness/devnet.js";
 import { ActionStream } from "../dist/action-stream.js";
 import { AnswerMonitor } from "../dist/answer-monitor.js";
-import { struct } from "../dist/codec.js";
-import { actionSize } from "../dist/crypto/envelope.js";
 import { OrderTracker } from "../dist/order-tracker.js";
-import { Order } from "../dist/order.js";
 import { TraderMessage, ValidatorMessage } from "../dist/schema/messages.js";
-import { ActionBody, Expiry, StreamPosition } from "../dist/schema/trading.js";
-import { connectTrader, expiryBlocks, interceptMessages, isSubmitFrame, readKeys, timeoutMs } from "./support.js";
+import { BundleHeader } from "../dist/schema/trading.js";
+import { connectTrader, expiryBlocks, interceptMessages, isSubmitFrame, readKeys, timeoutMs, trackBundle } from "./support.js";
 
-const Action = struct({ expiry: Expiry, body: ActionBody, position: StreamPosition });
 const cancelAll = { kind: "cancelAll", market: 0, scope: "all" };
 let devnet;
 
@@ -29,16 +25,14 @@ after(() => devnet.stop());
 
 /** Returns a trader whose envelopes reach no validator, and a function that refuses an order as its validator would. */
 async function connectWithoutIngress(context, promisePath) {
-  const actions = [];
+  const headers = [];
   let deliverFrame;
   const openTransport = async (options) => {
     const transport = await openTlsTransport(options);
     const sendFrame = (frame) => {
-      const { kind, orders, isSubscribed } = decode(TraderMessage, frame);
+      const { kind, bundles = [], isSubscribed } = decode(TraderMessage, frame);
       if (isSubscribed) deliverFrame = options.onFrame;
-      for (const { plaintext } of kind === "promiseRequest" ? orders : []) {
-        actions.push(decode(Action, plaintext.subarray(0, actionSize), true));
-      }
+      for (const { header } of bundles) headers.push(decode(BundleHeader, header));
       if (kind !== "submit") transport.sendFrame(frame);
     };
     return { ...transport, sendFrame };
@@ -48,10 +42,10 @@ async function connectWithoutIngress(context, promisePath) {
   // It polls once per turn of the event loop, so the refusal precedes any reply.
   const refuseOrder = async (handle) => {
     while (handle.id === undefined) await new Promise(setImmediate);
-    const orders = [{ orderId: hexToBytes(handle.id), reason: "overloaded" }];
+    const orders = [{ orderId: hexToBytes(handle.bundleId), reason: "overloaded" }];
     deliverFrame(encode(ValidatorMessage, { kind: "refusals", orders }));
   };
-  return { trader, actions, refuseOrder };
+  return { trader, headers, refuseOrder };
 }
 
 /** Calls `step` until the trader leaves a validator because of its answers, and returns the reason. */
@@ -77,32 +71,22 @@ test("a refusal releases later actions only once the earlier ones are resolved",
 
 test("a promise is reported also after its successor's, and after a move", () => {
   const tracker = new OrderTracker(0n, () => {});
-  const orders = [1, 2].map((sequence) => {
-    tracker.stream.takePosition(false);
-    const order = new Order(() => "");
-    const action = { commitment: Uint8Array.of(sequence) };
-    tracker.addOrder({ order, sequence, isNamedCancel: false, action, expiryHeight: 10n }, 0);
-    return order;
-  });
-  assert.equal(tracker.restartOrders(5n, 1000).length, 2);
+  const tracked = ["01", "02"].map((id) => trackBundle(tracker, [id], 10n));
+  tracker.restartConfirmationTimes(5n, 1000);
+  assert.equal(tracker.getOldestUnconfirmedTimeMs(), 1000);
   const promise = { epoch: 1, round: 1n };
   tracker.addOpenRound(0, promise);
-  for (const sequence of [2, 1]) tracker.addPromise(Uint8Array.of(sequence), { evidence: { promise } }, 0);
-  assert.deepEqual(tracker.restartOrders(5n, 1000), []);
-  assert.equal(orders.map(({ progress }) => progress.state).join(), "preconfirmed,preconfirmed");
+  for (const { bundle } of tracked.toReversed()) tracker.addPromise(bundle, { evidence: { promise } }, 0);
+  tracker.restartConfirmationTimes(5n, 1000);
+  assert.equal(tracker.getOldestUnconfirmedTimeMs(), undefined);
+  assert.equal(tracked.map(({ order }) => order.sequenced.state).join(), "sequenced,sequenced");
 });
 
 test("a drop needs a search for a refusal only if the order may have preceded the registration", () => {
   const tracker = new OrderTracker(0n, () => {});
-  const addOrder = (commitment, expiryHeight) => {
-    const order = new Order(() => "");
-    const sequence = Number(tracker.stream.takePosition(false).sequence);
-    tracker.addOrder({ order, sequence, action: { commitment: Uint8Array.of(commitment) }, expiryHeight }, 0);
-    return order;
-  };
-  const earlier = addOrder(1, 10n);
+  const earlier = trackBundle(tracker, ["01"], 10n).order;
   tracker.addUpdate({ height: 5n, previousHeight: 0n, isRegistered: true, events: [], outcomes: [] }, 0n);
-  const later = addOrder(2, 11n);
+  const later = trackBundle(tracker, ["02"], 11n).order;
   tracker.addDropProof(11n, 5n);
   assert.notEqual(earlier.progress.state, "dropped");
   assert.equal(later.progress.state, "dropped");
@@ -111,9 +95,7 @@ test("a drop needs a search for a refusal only if the order may have preceded th
 test("C46: one validator's denial of a verified registration starts no search", () => {
   const tracker = new OrderTracker(0n, () => {});
   tracker.addUpdate({ height: 5n, previousHeight: 0n, isRegistered: true, events: [], outcomes: [] }, 0n);
-  const order = new Order(() => "");
-  const sequence = Number(tracker.stream.takePosition(false).sequence);
-  tracker.addOrder({ order, sequence, action: { commitment: Uint8Array.of(1) }, expiryHeight: 11n }, 0);
+  const { order } = trackBundle(tracker, ["01"], 11n);
   tracker.addDropProof(11n, 5n, true);
   assert.equal(order.progress.state, "dropped");
 });
@@ -154,7 +136,7 @@ test("pre-confirmations delay an unanswered order's timeout once, and refusals f
 });
 
 test("an action after a refusal still awaits the one that a leader has promised", async (context) => {
-  const { trader, actions, refuseOrder } = await connectWithoutIngress(context, "direct");
+  const { trader, headers, refuseOrder } = await connectWithoutIngress(context, "direct");
   const submitAction = () => trader.submitOperation(cancelAll, expiryBlocks);
   const position = await waitUntil("a refusal comes between a promise and its outcome", async () => {
     const promised = submitAction();
@@ -165,7 +147,7 @@ test("an action after a refusal still awaits the one that a leader has promised"
     await last.waitForPreconfirmation(timeoutMs);
     const states = [promised, refused, last].map(({ progress }) => progress.state).join();
     await last.waitUntilFinal(timeoutMs);
-    return states === "preconfirmed,refused,preconfirmed" && actions.at(-1).position;
+    return states === "preconfirmed,refused,preconfirmed" && headers.at(-1);
   });
   assert.ok(position.awaitedCount >= 2, `awaitedCount is ${position.awaitedCount}`);
 });
@@ -173,25 +155,24 @@ test("an action after a refusal still awaits the one that a leader has promised"
 test("a refusal releases later actions only if no other copy may get a promise", () => {
   const getAwaitedCount = (copyCount) => {
     const tracker = new OrderTracker(0n, () => {});
-    const sequence = Number(tracker.stream.takePosition(false).sequence);
-    const order = { progress: { state: "sent" }, setAnswer: () => {} };
-    tracker.addOrder({ order, sequence, copyCount, action: { commitment: Uint8Array.of(1) } }, 0);
+    trackBundle(tracker, ["01", "02", "03"], 10n).bundle.copyCount = copyCount;
     assert.ok(tracker.addRefusal(Uint8Array.of(1), "overloaded"));
     return tracker.stream.takePosition(false).awaitedCount;
   };
-  assert.deepEqual([1, 2].map(getAwaitedCount), [0, 1]);
+  assert.deepEqual([1, 2].map(getAwaitedCount), [0, 3]);
 });
 
 test("an unanswered order is no reason to leave a validator that refuses others", async (context) => {
   const { trader, refuseOrder } = await connectWithoutIngress(context, "light");
-  trader.submitOperation(cancelAll, expiryBlocks);
+  // Another expiry gives it a bundle of its own.
+  trader.submitOperation(cancelAll, expiryBlocks - 1);
   const reason = await runUntilFailover(trader, () => refuseOrder(trader.submitOperation(cancelAll, expiryBlocks)));
   assert.match(reason, /every order was refused/);
 });
 
 test("repeating one refusal does not keep the trader", async (context) => {
   const { trader, refuseOrder } = await connectWithoutIngress(context, "light");
-  trader.submitOperation(cancelAll, expiryBlocks);
+  trader.submitOperation(cancelAll, expiryBlocks - 1);
   const refused = trader.submitOperation(cancelAll, expiryBlocks);
   assert.match(await runUntilFailover(trader, () => refuseOrder(refused)), /no pre-confirmation or refusal/);
 });
@@ -216,13 +197,13 @@ test("drops form a streak until an order is saved", () => {
 });
 
 test("an action that awaits another lives at least as long", async (context) => {
-  const { trader, actions } = await connectWithoutIngress(context, "direct");
+  const { trader, headers } = await connectWithoutIngress(context, "direct");
   for (const expiryBlocks of [20, 1]) trader.submitOperation(cancelAll, expiryBlocks);
-  trader.cancelOrder({ clientOrderId: 1n, market: 0 }, 1);
-  await waitUntil("the actions were sent", () => actions.length >= 3);
+  trader.cancelOrder({ clientOrderId: 1n, market: 0 }, 2);
+  await waitUntil("the actions were sent", () => headers.length >= 3);
   assert.deepEqual(
-    actions.slice(0, 3).map(({ expiry }) => expiry.height - actions[0].expiry.height),
-    [0n, 0n, -19n],
+    headers.slice(0, 3).map(({ expiry }) => expiry.height - headers[0].expiry.height),
+    [0n, 0n, -18n],
   );
 });
 

@@ -200,9 +200,9 @@ test("a new phrase registers, is funded, lends a trade-only key, revokes it and 
   );
 });
 
-for (const signingThreadCount of [0, 2]) {
-  test(`a burst on ${signingThreadCount} signing threads executes once and in order`, async (context) => {
-    const trader = await connectTrader(context, devnet, await readKeys(devnet, 2), { signingThreadCount });
+for (const promisePath of ["light", "direct"]) {
+  test(`a burst on the ${promisePath} path executes once and in order, in full bundles`, async (context) => {
+    const trader = await connectTrader(context, devnet, await readKeys(devnet, 2), { promisePath });
     const order = await makeOrder(trader, "buy", { timeInForce: "ioc" });
     const ids = Array.from({ length: 600 }, allocateClientOrderId);
     const handles = ids.map((clientOrderId) => trader.placeOrder({ ...order, clientOrderId }, expiryBlocks));
@@ -214,6 +214,8 @@ for (const signingThreadCount of [0, 2]) {
       accepted.map((event) => event.order.clientOrderId),
       savedIds,
     );
+    assert.equal(new Set(handles.map(({ id }) => id)).size, 600);
+    assert.equal(new Set(handles.map(({ bundleId }) => bundleId)).size, 5);
   });
 }
 

@@ -6,7 +6,9 @@ import { join } from "node:path";
 import { decode, encode, openTlsTransport, parseKeyFile, Trader } from "@tuvalo/sdk";
 
 import { waitUntil } from "../../../tests/harness/devnet.js";
+import { Order } from "../dist/order.js";
 import { ValidatorMessage } from "../dist/schema/messages.js";
+import { SentBundle } from "../dist/sent-bundle.js";
 
 export const timeoutMs = 120_000;
 /** The longest expiry, so that an order survives a slow machine. */
@@ -101,4 +103,17 @@ export function interceptMessages(alterMessage, isSent = () => true) {
     const transport = await openTlsTransport({ ...options, onFrame });
     return { ...transport, sendFrame: (frame) => isSent(frame) && transport.sendFrame(frame) };
   };
+}
+
+/** Adds an unsigned bundle with the next positions of its stream to `tracker`. `orderIds` are hexadecimal. */
+export function trackBundle(tracker, orderIds, expiryHeight, { witnessDigest, namedCancelIds = [] } = {}) {
+  const signedOrders = orderIds.map((id) => ({
+    order: Object.assign(new Order(() => ""), { id }),
+    sequence: tracker.stream.takePosition(false).sequence,
+    isNamedCancel: namedCancelIds.includes(id),
+  }));
+  const bundle = new SentBundle({ witnessDigest }, signedOrders, expiryHeight);
+  tracker.addBundle(bundle, 0);
+  const orders = signedOrders.map(({ order }) => order);
+  return { bundle, orders, order: orders[0] };
 }

@@ -1,9 +1,12 @@
 // The sender's side of HPKE (RFC 9180) in base mode, with DHKEM(X25519, HKDF-SHA256), HKDF-SHA256 and AES-128-GCM.
-import { gcm } from "@noble/ciphers/aes.js";
+import { createCipheriv } from "node:crypto";
+
 import { x25519 } from "@noble/curves/ed25519.js";
 import { expand, extract } from "@noble/hashes/hkdf.js";
 import { sha256 } from "@noble/hashes/sha2.js";
 import { concatBytes, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
+
+import { joinBytes } from "../bytes.js";
 
 const empty = new Uint8Array();
 const kemSuite = concatBytes(utf8ToBytes("HPKE-v1KEM"), hexToBytes("0020"));
@@ -38,11 +41,12 @@ export class HpkeSender {
     this.#baseNonce = expandLabeled(hpkeSuite, secret, "base_nonce", context, 12);
   }
 
-  sealMessage(associatedData: Uint8Array, plaintext: Uint8Array): { sequence: bigint; ciphertext: Uint8Array } {
+  sealMessage(plaintext: Uint8Array): { sequence: bigint; ciphertext: Uint8Array } {
     const sequence = this.#nextSequence++;
     const nonce = this.#baseNonce.slice();
     const view = new DataView(nonce.buffer);
     view.setBigUint64(4, view.getBigUint64(4) ^ sequence);
-    return { sequence, ciphertext: gcm(this.#key, nonce, associatedData).encrypt(plaintext) };
+    const cipher = createCipheriv("aes-128-gcm", this.#key, nonce);
+    return { sequence, ciphertext: joinBytes(cipher.update(plaintext), cipher.final(), cipher.getAuthTag()) };
   }
 }

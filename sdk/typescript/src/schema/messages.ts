@@ -4,6 +4,7 @@ import {
   bytes16,
   bytes32,
   bytes64,
+  concatenatedList,
   enumeration,
   fixedBytes,
   list,
@@ -17,14 +18,16 @@ import {
   union,
 } from "../codec.js";
 import type { Codec, Infer } from "../codec.js";
-import { envelopeSize, witnessDigestSize } from "../crypto/envelope.js";
+import { bundleHeaderSize, slotSize, witnessDigestSize } from "../crypto/bundle.js";
+import { proofSize } from "../crypto/proof.js";
 import { EpochProof, Genesis, MerkleMultiProof, MerklePath, ResultCertificate } from "./chain.js";
 import { AccountSnapshot, AccountUpdate, MarketsSnapshot } from "./trading.js";
 
 export const protocolVersion = 4;
 /** The oldest version whose wire formats this SDK speaks. */
 export const oldestWireVersion = 4;
-export const maxSubmitEnvelopeCount = 512;
+/** Of all the bundles of one `submit` or `promiseRequest`. */
+export const maxPacketSlotCount = 512;
 
 export const LoginStatement = struct({ connectionKey: bytes32, account: bytes16 });
 const Login = struct({ account: bytes16, key: bytes32, signature: bytes64 });
@@ -36,17 +39,26 @@ const certificates = struct({ certificates: list(ResultCertificate) });
 const ReadRequest = union({ accountRequest, accountSummaryRequest: accountRequest, marketsRequest });
 export type ReadRequest = Infer<typeof ReadRequest>;
 
+export const ProvenBundle = struct({
+  header: fixedBytes(bundleHeaderSize),
+  signer: bytes32,
+  signature: bytes64,
+  salt: bytes16,
+  slots: concatenatedList(slotSize),
+  proofs: concatenatedList(proofSize),
+});
+
 export const TraderMessage = union({
   hello: struct({ minVersion: u8, maxVersion: u8, chainId: bytes32, knownEpoch: option(u32), isSubscribed: bool }),
   loginRequest: struct({ logins: list(Login), connectionKey: bytes32, connectionSignature: bytes64 }),
-  submit: struct({ envelopes: list(fixedBytes(envelopeSize)), needsPromises: bool }),
+  submit: struct({ envelopes: list(concatenatedList(1)), needsPromises: bool }),
   statusRequest: struct({ knownHeight: u64 }),
   updatesRequest: struct({ account: bytes16, after: u64 }),
   dropRequest: struct({ requestId: u64, epoch: u32, height: u64, accounts: list(bytes16) }),
   accountRequest,
   marketsRequest,
   accountSummaryRequest: accountRequest,
-  promiseRequest: struct({ orders: list(struct({ plaintext: fixedBytes(212), proof: fixedBytes(128) })) }),
+  promiseRequest: struct({ bundles: list(ProvenBundle) }),
   subscribe: struct({ hasUpdates: bool, hasLeaderSchedule: bool }),
   digestRequest: struct({ request: ReadRequest }),
   snapshotRequest: struct({ requestId: u64, account: option(bytes16), digest: bytes32 }),

@@ -124,26 +124,28 @@ export const TradingAction = union({
 });
 export type TradingAction = Infer<typeof TradingAction>;
 
-export const AccountOperation = union({
+export const Action = union({
   trading: struct({ action: TradingAction }),
   authorizeKey: struct({ key: bytes32, expiryTimeMs: u64 }),
   revokeKey: struct({ key: bytes32 }),
   withdraw: struct({ amount: i64, destination: bytes32 }),
-});
-export type AccountOperation = Infer<typeof AccountOperation>;
-
-export const StreamPosition = struct({ id: u64, sequence: u64, requiresPredecessor: bool, awaitedCount: u16 });
-export type StreamPosition = Infer<typeof StreamPosition>;
-
-/** In an action, a `StreamPosition` follows the `account` alternative. */
-export const ActionBody = union({
-  account: struct({ account: bytes16, operation: AccountOperation }),
   register: struct({ spendKey: bytes32, viewerKey: bytes32, possessionProof: bytes16 }),
 });
-export type ActionBody = Infer<typeof ActionBody>;
+export type Action = Infer<typeof Action>;
 
-export const Expiry = struct({ height: u64, timeMs: u64 });
+const Expiry = struct({ height: u64, timeMs: u64 });
 export type Expiry = Infer<typeof Expiry>;
+
+/** `awaitedCount` is that of the first action. For a registration, `account` and the stream's fields are zero. */
+export const BundleHeader = struct({
+  account: bytes16,
+  expiry: Expiry,
+  streamId: u64,
+  firstSequence: u64,
+  awaitedCount: u16,
+  isAtomic: bool,
+  reserved: enumeration(0),
+});
 
 const TradingRefusal = enumeration(
   "unknown_account",

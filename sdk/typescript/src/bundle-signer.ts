@@ -1,0 +1,78 @@
+// Gives submitted actions their stream positions and their expiry, and signs them as one bundle.
+import { randomBytes } from "@noble/hashes/utils.js";
+
+import { requiresPredecessorFlag } from "./action-slots.js";
+import type { ActionStream, StreamPosition } from "./action-stream.js";
+import { formatHex, joinBytes } from "./bytes.js";
+import { encode } from "./codec.js";
+import { saltSize, signBundle, slotSize } from "./crypto/bundle.js";
+import { Prover } from "./crypto/proof.js";
+import { SentBundle } from "./sent-bundle.js";
+import type { Order } from "./order.js";
+import { BundleHeader } from "./schema/trading.js";
+import type { Session } from "./session.js";
+import type { EncodedBatch } from "./submission.js";
+import type { LinkContext } from "./validator-link.js";
+
+/** One call of the trader. */
+export interface Submission {
+  readonly batch: EncodedBatch;
+  /** One for each action of `batch`. */
+  readonly orders: readonly Order[];
+  readonly requiresPredecessor: boolean;
+  readonly expiryBlocks: number;
+  readonly deadlineMs: number;
+}
+
+const noStream: StreamPosition = { id: 0n, sequence: 0, awaitedCount: 0, requiresPredecessor: false };
+
+export class BundleSigner {
+  private prover: Prover | undefined;
+
+  constructor(
+    private readonly context: LinkContext,
+    private readonly session: Session,
+    private readonly stream: ActionStream,
+  ) {}
+
+  /** The first of `submissions` gives the bundle its kind and its expiry. */
+  signSubmissions(submissions: readonly Submission[], nowMs: number): SentBundle {
+    const { verifier, signer } = this.context;
+    const [{ batch, expiryBlocks }] = submissions as [Submission];
+    const isRegistration = batch.kind === "registration";
+    const parts: Uint8Array[] = [];
+    const placed = [];
+    let firstPosition: StreamPosition | undefined;
+    let slotIndex = 0;
+    for (const { batch, orders, requiresPredecessor } of submissions) {
+      for (const [index, { slots, isNamedCancel }] of batch.actions.entries()) {
+        const position = isRegistration ? noStream : this.stream.takePosition(requiresPredecessor);
+        firstPosition ??= position;
+        if (position.requiresPredecessor) slots[0] = (slots[0] as number) | requiresPredecessorFlag;
+        parts.push(slots);
+        placed.push({ order: orders[index] as Order, sequence: position.sequence, isNamedCancel, slotIndex });
+        slotIndex += slots.length / slotSize;
+      }
+    }
+    const { head, link } = this.session;
+    const { blockIntervalMs, proofIterationCount } = verifier.genesis;
+    const { height, timeMs } = head.computeExpiry(expiryBlocks, blockIntervalMs, nowMs, link?.minRoundTripMs);
+    const mayWait = !isRegistration && placed.some(({ isNamedCancel }) => !isNamedCancel);
+    const expiryHeight = mayWait ? this.stream.raiseExpiryHeight(height) : height;
+    const { id, sequence, awaitedCount } = firstPosition ?? noStream;
+    const header = encode(BundleHeader, {
+      account: isRegistration ? new Uint8Array(signer.accountId.length) : signer.accountId,
+      expiry: { height: expiryHeight, timeMs },
+      streamId: id,
+      firstSequence: BigInt(sequence),
+      awaitedCount,
+      isAtomic: batch.kind === "atomic",
+      reserved: 0,
+    });
+    this.prover ??= new Prover(proofIterationCount);
+    const content = { header, salt: randomBytes(saltSize), slots: joinBytes(...parts) };
+    const plain = signBundle(verifier.chainId, signer.key, this.prover, content);
+    for (const { order, slotIndex } of placed) order.id = formatHex(plain.commitments[slotIndex] as Uint8Array);
+    return new SentBundle(plain, placed, expiryHeight);
+  }
+}
