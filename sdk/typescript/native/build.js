@@ -4,7 +4,8 @@ import { join } from "node:path";
 
 if (process.platform === "linux") {
   const headerDirectory = join(process.execPath, "../../include/node");
-  const flags = ["-O2", "-Wall", "-Wextra", "-shared", "-fPIC", "-s", "-isystem", headerDirectory];
+  // With `-z now`, a runtime that exports no OpenSSL fails to load the addon, where it would otherwise abort in a call.
+  const flags = ["-O2", "-Wall", "-Wextra", "-shared", "-fPIC", "-s", "-Wl,-z,now", "-isystem", headerDirectory];
   execFileSync("cc", [...flags, "addon.c", "-lsecp256k1", "-o", "../dist/addon.node"], {
     cwd: import.meta.dirname,
     stdio: "inherit",

@@ -12,7 +12,6 @@ const packed = new Uint8Array(slotSize * Math.ceil((1 + maxGroupCount * (1 + gro
 export function packAction(encoded: Uint8Array): Uint8Array {
   let encodedSize = encoded.length;
   while (encodedSize > 0 && encoded[encodedSize - 1] === 0) --encodedSize;
-  packed.fill(0);
   packed[0] = Math.ceil(encodedSize / groupSize);
   let size = 1;
   for (let start = 0; start < encodedSize; start += groupSize) {
@@ -26,5 +25,7 @@ export function packAction(encoded: Uint8Array): Uint8Array {
     }
     packed[maskIndex] = mask;
   }
-  return packed.slice(0, slotSize * Math.ceil(size / slotSize));
+  const slots = Buffer.allocUnsafe(slotSize * Math.ceil(size / slotSize));
+  for (let index = 0; index < slots.length; ++index) slots[index] = index < size ? (packed[index] as number) : 0;
+  return slots;
 }

@@ -74,7 +74,8 @@ export class ActionStream {
    * earlier one, because a position cannot give up one without the other.
    */
   stopWaitingFor(sequence: number): void {
-    if (sequence >= this.firstAwaited) this.unawaitedSequences.add(sequence);
+    if (sequence === this.firstAwaited) ++this.firstAwaited;
+    else if (sequence > this.firstAwaited) this.unawaitedSequences.add(sequence);
     while (this.unawaitedSequences.delete(this.firstAwaited) || this.firstAwaited <= this.passedSequence) {
       ++this.firstAwaited;
     }

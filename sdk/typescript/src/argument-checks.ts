@@ -103,7 +103,9 @@ export function createArgumentCheck(
 ): (values: readonly unknown[]) => void {
   const entries = Object.entries(parameters).map(([name, check]) => ({ path: `${functionName}: ${name}`, check }));
   return (values) => {
-    entries.forEach(({ path, check }, index) => check(values[index], path));
+    let index = 0;
+    for (const { path, check } of entries) check(values[index++], path);
+    if (values.length <= entries.length) return;
     const extraIndex = values.findLastIndex((value) => value !== undefined);
     if (extraIndex < entries.length || (entries.length === 1 && isArrayCallback(values))) return;
     throw new TypeError(`${functionName}(${Object.keys(parameters).join(", ")}) takes no argument ${extraIndex + 1}`);

@@ -3,9 +3,9 @@ import { randomBytes } from "@noble/hashes/utils.js";
 
 import { requiresPredecessorFlag } from "./action-slots.js";
 import type { ActionStream, StreamPosition } from "./action-stream.js";
-import { formatHex, joinBytes } from "./bytes.js";
+import { joinBytes } from "./bytes.js";
 import { encode } from "./codec.js";
-import { saltSize, signBundle, slotSize } from "./crypto/bundle.js";
+import { formatOrderId, saltSize, signBundle, slotSize } from "./crypto/bundle.js";
 import { Prover } from "./crypto/proof.js";
 import { SentBundle } from "./sent-bundle.js";
 import type { Order } from "./order.js";
@@ -72,7 +72,7 @@ export class BundleSigner {
     this.prover ??= new Prover(proofIterationCount);
     const content = { header, salt: randomBytes(saltSize), slots: joinBytes(...parts) };
     const plain = signBundle(verifier.chainId, signer.key, this.prover, content);
-    for (const { order, slotIndex } of placed) order.id = formatHex(plain.commitments[slotIndex] as Uint8Array);
+    for (const { order, slotIndex } of placed) order.id = formatOrderId(plain, slotIndex);
     return new SentBundle(plain, placed, expiryHeight);
   }
 }

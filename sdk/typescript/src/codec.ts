@@ -30,19 +30,27 @@ class Reader {
 class Writer {
   size = 0;
   bytes = new Uint8Array(1024);
+  view = new DataView(this.bytes.buffer);
   /** Whether a field that a struct lacks is an error. */
   isExact = false;
   /** The value of the union that is being written, which has `kind` beside its alternative's fields. */
   unionValue: object | undefined;
 
-  writeBytes(bytes: Uint8Array): void {
-    if (this.size + bytes.length > this.bytes.length) {
-      const grown = new Uint8Array(2 * (this.size + bytes.length));
+  /** Appends `size` bytes and returns their offset. Room for 8 more follows them. */
+  advance(size: number): number {
+    if (this.size + size + 8 > this.bytes.length) {
+      const grown = new Uint8Array(2 * (this.size + size));
       grown.set(this.bytes);
       this.bytes = grown;
+      this.view = new DataView(grown.buffer);
     }
-    this.bytes.set(bytes, this.size);
-    this.size += bytes.length;
+    this.size += size;
+    return this.size - size;
+  }
+
+  writeBytes(bytes: Uint8Array): void {
+    const offset = this.advance(bytes.length);
+    this.bytes.set(bytes, offset);
   }
 }
 
@@ -84,20 +92,16 @@ export function decode<T>(codec: Codec<T>, bytes: Uint8Array, isPadded = false):
   return value;
 }
 
-const scratch = new Uint8Array(8);
-const scratchView = new DataView(scratch.buffer);
-
 function defineInteger(size: number, read: (view: DataView, offset: number) => number): Codec<number> {
   const limit = 2 ** (8 * size);
-  const encoded = scratch.subarray(0, size);
   return {
     read: (reader) => read(reader.view, reader.advance(size)),
     write(writer, value) {
       if (!Number.isInteger(value) || value < 0 || value >= limit) {
         throw new CodecError(`expected an integer from 0 to ${limit - 1}, not ${value}`);
       }
-      scratchView.setUint32(0, value, true);
-      writer.writeBytes(encoded);
+      const offset = writer.advance(size);
+      writer.view.setUint32(offset, value, true);
     },
   };
 }
@@ -110,8 +114,8 @@ function defineBigInteger(minimum: bigint, read: (view: DataView, offset: number
       if (typeof value !== "bigint" || value < minimum || value > maximum) {
         throw new CodecError(`expected a bigint from ${minimum} to ${maximum}, not the ${typeof value} ${value}`);
       }
-      scratchView.setBigUint64(0, value, true);
-      writer.writeBytes(scratch);
+      const offset = writer.advance(8);
+      writer.view.setBigUint64(offset, value, true);
     },
   };
 }

@@ -134,7 +134,7 @@ export class OrderTracker {
       "amount" in event ? update.stealthAddresses[settledCount++] : undefined,
     );
     for (const { orderId, refusal, firstEventIndex, eventCount } of update.outcomes) {
-      const range = [firstEventIndex, firstEventIndex + eventCount] as const;
+      const endIndex = firstEventIndex + eventCount;
       const entry = this.unresolved.get(formatHex(orderId));
       if (entry === undefined) continue;
       const { signed, bundle } = entry;
@@ -146,8 +146,11 @@ export class OrderTracker {
         height: update.height,
         timeMs,
         refusal: refusal?.reason,
-        events: update.events.slice(...range),
-        stealthAddresses: addresses.slice(...range).filter((address) => address !== undefined),
+        events: update.events.slice(firstEventIndex, endIndex),
+        stealthAddresses:
+          settledCount === 0
+            ? []
+            : addresses.slice(firstEventIndex, endIndex).filter((address) => address !== undefined),
       });
     }
   }

@@ -3,6 +3,7 @@ import { checked, milliseconds, optional } from "./argument-checks.js";
 import { TimeoutError } from "./errors.js";
 import type { AdmissionRefusal, Preconfirmation } from "./schema/messages.js";
 import type { RefusalReason, TradingEvent } from "./schema/trading.js";
+import { WaitTimer } from "./wait-timers.js";
 
 /** What a final block did with an order. */
 export interface Outcome {
@@ -55,9 +56,40 @@ export interface OrderHandle {
   waitUntilFinal(timeoutMs?: number): Promise<FinalProgress>;
 }
 
-// Node.js fires a longer timer at once.
-const maxTimerMs = 2 ** 31 - 1;
 const defaultTimeoutMs = 30_000;
+const noWaits = [] as const;
+
+class Wait<T> {
+  private readonly timer: WaitTimer;
+  private isPending = true;
+
+  constructor(
+    private readonly order: Order,
+    private readonly getValue: (order: Order) => T | undefined,
+    private readonly resolve: (value: T | Promise<never>) => void,
+    timeoutMs: number,
+  ) {
+    this.timer = WaitTimer.startWait(this, timeoutMs);
+  }
+
+  /** Resolves it if its value is there, and returns whether it has ended. */
+  poll(): boolean {
+    const value = this.isPending ? this.getValue(this.order) : undefined;
+    if (value === undefined) return !this.isPending;
+    this.isPending = false;
+    this.timer.endWait();
+    this.resolve(value);
+    return true;
+  }
+
+  onTimeout(timeoutMs: number): void {
+    if (!this.isPending) return;
+    this.isPending = false;
+    const { progress, describeChain } = this.order;
+    const message = `the order is still ${progress.state} after ${timeoutMs} ms: ${describeChain()}`;
+    this.resolve(Promise.reject(new TimeoutError(message)));
+  }
+}
 
 export class Order implements OrderHandle {
   id: string | undefined;
@@ -65,9 +97,14 @@ export class Order implements OrderHandle {
   sequenced: SequencedProgress | undefined;
   private answer: AnsweredProgress | undefined;
   private final: FinalProgress | undefined;
-  private listeners: (() => void)[] = [];
+  private waits: readonly { poll(): boolean }[] = noWaits;
 
-  constructor(private readonly describeChain: () => string) {}
+  private static readonly getAnswer = (order: Order) => order.answer ?? order.final;
+  private static readonly getSequencing = (order: Order) =>
+    order.sequenced ?? (order.answer?.state === "refused" ? order.answer : order.final);
+  private static readonly getFinal = (order: Order) => order.final;
+
+  constructor(readonly describeChain: () => string) {}
 
   get progress(): OrderProgress {
     return this.final ?? this.answer ?? { state: this.id === undefined ? "queued" : "sent" };
@@ -79,65 +116,44 @@ export class Order implements OrderHandle {
 
   @checked({ timeoutMs: optional(milliseconds) })
   waitForPreconfirmation(timeoutMs = defaultTimeoutMs): Promise<AnsweredProgress | FinalProgress> {
-    return this.waitForValue(() => this.answer ?? this.final, timeoutMs);
+    return this.waitForValue(Order.getAnswer, timeoutMs);
   }
 
   @checked({ timeoutMs: optional(milliseconds) })
   waitForSequencing(timeoutMs = defaultTimeoutMs): Promise<SequencedProgress | RefusedProgress | FinalProgress> {
-    return this.waitForValue(
-      () => this.sequenced ?? (this.answer?.state === "refused" ? this.answer : this.final),
-      timeoutMs,
-    );
+    return this.waitForValue(Order.getSequencing, timeoutMs);
   }
 
   @checked({ timeoutMs: optional(milliseconds) })
   waitUntilFinal(timeoutMs = defaultTimeoutMs): Promise<FinalProgress> {
-    return this.waitForValue(() => this.final, timeoutMs);
+    return this.waitForValue(Order.getFinal, timeoutMs);
   }
 
   setAnswer(answer: AnsweredProgress): void {
     this.answer = answer;
-    this.notifyListeners();
+    this.pollWaits();
   }
 
   setSequenced(sequenced: SequencedProgress): void {
     this.sequenced = sequenced;
-    this.notifyListeners();
+    this.pollWaits();
   }
 
   setFinal(final: FinalProgress): void {
     this.final = final;
-    this.notifyListeners();
+    this.pollWaits();
   }
 
-  private notifyListeners(): void {
-    const { listeners } = this;
-    this.listeners = [];
-    for (const listener of listeners) listener();
+  private pollWaits(): void {
+    if (this.waits.length > 0) this.waits = this.waits.filter((wait) => !wait.poll());
   }
 
-  private waitForValue<T>(getValue: () => T | undefined, timeoutMs: number): Promise<T> {
-    return new Promise((resolve, reject) => {
-      const timer = setTimeout(
-        () => {
-          reject(
-            new TimeoutError(
-              `the order is still ${this.progress.state} after ${timeoutMs} ms: ${this.describeChain()}`,
-            ),
-          );
-        },
-        Math.min(timeoutMs, maxTimerMs),
-      );
-      const checkValue = () => {
-        const value = getValue();
-        if (value === undefined) {
-          this.listeners.push(checkValue);
-        } else {
-          clearTimeout(timer);
-          resolve(value);
-        }
-      };
-      checkValue();
+  private waitForValue<T>(getValue: (order: Order) => T | undefined, timeoutMs: number): Promise<T> {
+    const value = getValue(this);
+    if (value !== undefined) return Promise.resolve(value);
+    return new Promise((resolve) => {
+      const wait = new Wait(this, getValue, resolve, timeoutMs);
+      this.waits = this.waits.length === 0 ? [wait] : [...this.waits, wait];
     });
   }
 }

@@ -1,5 +1,6 @@
 // A signed bundle that has left, and the answer that it has got. Promises and refusals apply to all its orders.
 import type { SequencedAction } from "./action-stream.js";
+import { slotSize } from "./crypto/bundle.js";
 import type { PlainBundle } from "./crypto/bundle.js";
 import type { LeaderAnswer, Order } from "./order.js";
 import type { AdmissionRefusal } from "./schema/messages.js";
@@ -32,7 +33,7 @@ export class SentBundle {
   }
 
   get slotCount(): number {
-    return this.plain.commitments.length;
+    return this.plain.slots.length / slotSize;
   }
 
   get isUnanswered(): boolean {

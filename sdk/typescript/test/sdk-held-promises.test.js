@@ -5,7 +5,14 @@ import { test } from "node:test";
 import { Devnet, waitUntil } from "../../../tests/harness/devnet.js";
 import { OrderTracker } from "../dist/order-tracker.js";
 import { Order } from "../dist/order.js";
-import { allocateClientOrderId, connectTrader, interceptMessages, readKeys, timeoutMs, trackBundle } from "./support.js";
+import {
+  allocateClientOrderId,
+  connectTrader,
+  interceptMessages,
+  readKeys,
+  timeoutMs,
+  trackBundle,
+} from "./support.js";
 
 const makeAnswer = (round) => ({ evidence: { promise: { epoch: 1, round } } });
 const makeProgress = (state, round) => ({ state, ...makeAnswer(round) });
@@ -13,7 +20,10 @@ const makeProgress = (state, round) => ({ state, ...makeAnswer(round) });
 /** Validator 2 has promised a bundle for round 11 while round 10 is open. */
 function holdPromise() {
   const tracker = new OrderTracker(0n, () => {});
-  const { bundle, orders: [, order] } = trackBundle(tracker, ["01", "02"], 8n);
+  const {
+    bundle,
+    orders: [, order],
+  } = trackBundle(tracker, ["01", "02"], 8n);
   tracker.addOpenRound(2, { epoch: 1, round: 10n });
   tracker.addPromise(bundle, makeAnswer(11n), 2);
   assert.deepEqual(order.progress, makeProgress("preconfirmed", 11n));

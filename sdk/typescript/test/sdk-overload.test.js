@@ -13,7 +13,15 @@ import { AnswerMonitor } from "../dist/answer-monitor.js";
 import { OrderTracker } from "../dist/order-tracker.js";
 import { TraderMessage, ValidatorMessage } from "../dist/schema/messages.js";
 import { BundleHeader } from "../dist/schema/trading.js";
-import { connectTrader, expiryBlocks, interceptMessages, isSubmitFrame, readKeys, timeoutMs, trackBundle } from "./support.js";
+import {
+  connectTrader,
+  expiryBlocks,
+  interceptMessages,
+  isSubmitFrame,
+  readKeys,
+  timeoutMs,
+  trackBundle,
+} from "./support.js";
 
 const cancelAll = { kind: "cancelAll", market: 0, scope: "all" };
 let devnet;

@@ -1,6 +1,5 @@
 // Commits to, signs and proves a bundle: actions of one signer in slots, each with its own commitment and proof.
-import { splitBytes } from "../bytes.js";
-import { computeTaggedHash } from "./hash.js";
+import { computeTaggedHash, computeTaggedHashes, digestSize } from "./hash.js";
 import type { Prover } from "./proof.js";
 import type { SigningKey } from "./schnorr.js";
 
@@ -9,6 +8,8 @@ export const slotSize = 32;
 export const maxBundleSlotCount = 128;
 export const saltSize = 16;
 export const witnessDigestSize = 12;
+
+const slotIndexes = Uint8Array.from({ length: maxBundleSlotCount }, (_, index) => index);
 
 export interface BundleContent {
   readonly header: Uint8Array;
@@ -26,8 +27,8 @@ export interface ProvenBundle extends BundleContent {
 }
 
 export interface PlainBundle extends ProvenBundle {
-  /** One for each slot. An action's order id is that of its first slot, and the first one also names the bundle. */
-  readonly commitments: readonly Uint8Array[];
+  /** Concatenated, one for each slot. An action's order id is that of its first slot, and the first one also names the bundle. */
+  readonly commitments: Buffer;
   /** Names the signature and the proofs. A promise covers one bundle with one witness. */
   readonly witnessDigest: Uint8Array;
 }
@@ -36,20 +37,23 @@ export function computeCommitments(
   chainId: Uint8Array,
   signer: Uint8Array,
   { header, salt, slots }: BundleContent,
-): Uint8Array[] {
+): Buffer {
   const digest = computeTaggedHash("tuvalo/bundle", chainId, salt, signer, header, slots);
-  return splitBytes(slots, slotSize).map((_, index) =>
-    computeTaggedHash("tuvalo/order-id", digest, Uint8Array.of(index)),
-  );
+  return computeTaggedHashes("tuvalo/order-id", slotIndexes.subarray(0, slots.length / slotSize), 1, digest);
 }
 
 export function signBundle(chainId: Uint8Array, key: SigningKey, prover: Prover, content: BundleContent): PlainBundle {
   const signer = key.publicKey;
   const commitments = computeCommitments(chainId, signer, content);
-  const bundleId = commitments[0] as Uint8Array;
+  const bundleId = commitments.subarray(0, digestSize);
   const signature = key.signDigest(bundleId);
   const proofs = prover.createProofs(commitments);
   const witnessDigest = computeTaggedHash("tuvalo/witness", bundleId, signature, proofs).slice(0, witnessDigestSize);
   const { header, salt, slots } = content;
   return { header, signer, signature, salt, slots, proofs, commitments, witnessDigest };
+}
+
+/** Returns the id, in hexadecimal, of the action that starts at `slotIndex`. */
+export function formatOrderId({ commitments }: PlainBundle, slotIndex: number): string {
+  return commitments.toString("hex", slotIndex * digestSize, (slotIndex + 1) * digestSize);
 }

@@ -2,8 +2,7 @@
 import { schnorr } from "@noble/curves/secp256k1.js";
 import { bytesToNumberBE } from "@noble/curves/utils.js";
 
-import { formatHex, joinBytes } from "../bytes.js";
-import { computePrf, computeTaggedHash } from "./hash.js";
+import { computePrfs, computeTaggedHash, computeTaggedHashes, digestSize } from "./hash.js";
 
 export const proofSize = 128;
 const { Fp } = schnorr.Point;
@@ -16,14 +15,24 @@ export class Prover {
     this.multiplier = Fp.pow(base, BigInt(iterationCount));
   }
 
-  /** Returns the proofs, concatenated. */
-  createProofs(commitments: readonly Uint8Array[]): Uint8Array {
-    return joinBytes(...commitments.map((commitment) => this.createProof(commitment)));
-  }
-
-  private createProof(commitment: Uint8Array): Uint8Array {
-    const start = BigInt(`0x${formatHex(computeTaggedHash("tuvalo/proof-start", commitment))}`);
-    const end = Fp.toBytes(Fp.mul(start, this.multiplier));
-    return joinBytes(end, ...[1n, 2n, 3n].map((index) => computePrf(end, "proof", index)));
+  /** Both `commitments` and the proofs are concatenated. */
+  createProofs(commitments: Uint8Array): Uint8Array {
+    const count = commitments.length / digestSize;
+    const starts = computeTaggedHashes("tuvalo/proof-start", commitments, digestSize);
+    const ends = Buffer.allocUnsafe(starts.length);
+    for (let offset = 0; offset < starts.length; offset += digestSize) {
+      const end = Fp.mul(BigInt(`0x${starts.toString("hex", offset, offset + digestSize)}`), this.multiplier);
+      ends.write(end.toString(16).padStart(2 * digestSize, "0"), offset, "hex");
+    }
+    const proofs = Buffer.allocUnsafe(count * proofSize);
+    const quarters = [ends, ...[1n, 2n, 3n].map((index) => computePrfs(ends, "proof", index))];
+    quarters.forEach((quarter, quarterIndex) => {
+      for (let index = 0; index < count; ++index) {
+        const [source, target] = [index * digestSize, index * proofSize + quarterIndex * digestSize];
+        for (let offset = 0; offset < digestSize; ++offset)
+          proofs[target + offset] = quarter[source + offset] as number;
+      }
+    });
+    return new Uint8Array(proofs.buffer, proofs.byteOffset, proofs.length);
   }
 }
