@@ -15,14 +15,14 @@ import {
   VerificationError,
 } from "@tuvalo/sdk";
 
+import { packAction } from "../dist/action-slots.js";
 import { ChainHead } from "../dist/chain-head.js";
-import { struct } from "../dist/codec.js";
 import { Committee } from "../dist/committee.js";
-import { commitAction } from "../dist/crypto/envelope.js";
+import { computeCommitments } from "../dist/crypto/bundle.js";
 import { OrderTracker } from "../dist/order-tracker.js";
-import { Order } from "../dist/order.js";
-import { ValidatorMessage } from "../dist/schema/messages.js";
-import { ActionBody, Expiry, StreamPosition, TradingAction } from "../dist/schema/trading.js";
+import { ProvenBundle, ValidatorMessage } from "../dist/schema/messages.js";
+import { Action, BundleHeader, TradingAction } from "../dist/schema/trading.js";
+import { trackBundle } from "./support.js";
 
 const vectors = JSON.parse(readFileSync(new URL("../../../docs/protocol-vectors.json", import.meta.url), "utf8"));
 const session = vectors.messages.map(({ validator, hex }) => {
@@ -82,29 +82,31 @@ test("a value outside its field's range is refused, naming the field", () => {
   assert.throws(() => encodeCancel({ kind: "cancel" }), /expected one of placeOrder, .* not cancel/);
 });
 
-test("the first signed action has the first saved order's id", () => {
-  const signed = hexToBytes(vectors.first_signed_action);
-  const Action = struct({ expiry: Expiry, body: ActionBody, stream: StreamPosition });
-  const action = decode(Action, signed.subarray(0, 100), true);
-  assert.equal(bytesToHex(action.body.account), vectors.account_id);
-  assert.equal(action.stream.sequence, 1n);
-  const committed = commitAction(
-    hexToBytes(vectors.chain_id),
-    signed.subarray(100, 132),
-    encode(Action, action),
-    signed.subarray(196),
-  );
-  assert.equal(bytesToHex(committed.commitment), vectors.saved_order_ids[0]);
+const firstBundle = decode(ProvenBundle, hexToBytes(vectors.first_bundle));
+
+test("the first bundle has the saved orders' ids", () => {
+  const header = decode(BundleHeader, firstBundle.header);
+  assert.equal(bytesToHex(header.account), vectors.account_id);
+  assert.equal(header.firstSequence, 1n);
+  const commitments = computeCommitments(hexToBytes(vectors.chain_id), firstBundle.signer, firstBundle);
+  assert.equal(commitments.toString("hex"), vectors.saved_order_ids.join(""));
+});
+
+test("actions pack into the published slots", () => {
+  for (const { encoding, slots } of vectors.packed_actions) {
+    assert.equal(bytesToHex(packAction(encode(Action, decode(Action, hexToBytes(encoding))))), slots);
+  }
+  assert.deepEqual(new Set(vectors.packed_actions.map(({ slots }) => slots.length / 64)), new Set([1, 2]));
 });
 
 test("the session verifies, and proves three outcomes and a drop", () => {
   const verifier = createVerifier();
   const tracker = new OrderTracker(0n, () => {});
   const dropHeight = findMessages("dropReply")[0].message.statement.height;
-  const orders = [...vectors.saved_order_ids, ...vectors.dropped_order_ids].map((id) => {
-    const order = new Order(() => "");
-    tracker.addOrder({ order, action: { commitment: hexToBytes(id) }, expiryHeight: dropHeight }, 0);
-    return order;
+  const fingerprints = findMessages("preconfirmation").flatMap(({ message }) => message.orders);
+  const orders = [vectors.saved_order_ids, vectors.dropped_order_ids].flatMap((ids) => {
+    const fingerprint = fingerprints.find(({ orderId }) => bytesToHex(orderId) === ids[0]);
+    return trackBundle(tracker, ids, dropHeight, fingerprint).orders;
   });
   const getStates = () => orders.map((order) => order.progress.state);
   for (const { message } of findMessages("status"))
@@ -113,7 +115,8 @@ test("the session verifies, and proves three outcomes and a drop", () => {
     if (message.kind === "openRound") tracker.addOpenRound(validator, message);
     if (message.kind !== "preconfirmation") continue;
     const answer = { leader: verifier.verifyPreconfirmation(message), evidence: message };
-    for (const { orderId } of message.orders) tracker.addPromise(orderId, answer, validator);
+    for (const bundle of message.orders.map((order) => tracker.findAwaitingBundle(order)))
+      if (bundle !== undefined) tracker.addPromise(bundle, answer, validator);
   }
   assert.deepEqual(getStates(), Array(4).fill("preconfirmed"));
   assert.ok(orders.every((order) => order.sequenced !== undefined));
@@ -156,8 +159,7 @@ test("C34: a high age shows a stall unless results have kept coming in step for 
 
 test("an update after a gap resolves nothing", () => {
   const tracker = new OrderTracker(5n, () => {});
-  const order = new Order(() => "");
-  tracker.addOrder({ order, action: { commitment: new Uint8Array(32) }, expiryHeight: 8n }, 0);
+  const { order } = trackBundle(tracker, ["01"], 8n);
   assert.ok(!tracker.addUpdate({ height: 9n, previousHeight: 7n, isRegistered: true, outcomes: [], events: [] }, 0n));
   tracker.addDropProof(20n, 9n);
   assert.ok(tracker.hasGap);
@@ -167,10 +169,9 @@ test("an update after a gap resolves nothing", () => {
 test("a promise of an order with another witness is not awaited", () => {
   const [promised] = findMessages("preconfirmation")[0].message.orders;
   const tracker = new OrderTracker(0n, () => {});
-  const { orderId: commitment, witnessDigest } = promised;
-  tracker.addOrder({ order: new Order(() => ""), action: { commitment }, witnessDigest }, 0);
-  assert.ok(tracker.awaitsPromise(promised));
-  assert.ok(!tracker.awaitsPromise({ ...promised, witnessDigest: new Uint8Array(12) }));
+  trackBundle(tracker, [bytesToHex(promised.orderId)], 8n, promised);
+  assert.ok(tracker.findAwaitingBundle(promised));
+  assert.ok(!tracker.findAwaitingBundle({ ...promised, witnessDigest: new Uint8Array(12) }));
 });
 
 test("a flipped bit anywhere in a pre-confirmation is rejected", () => {

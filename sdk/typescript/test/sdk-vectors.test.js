@@ -19,7 +19,8 @@ import {
 } from "@tuvalo/sdk";
 
 import { runProgram } from "../../../tests/harness/devnet.js";
-import { commitAction, computeWitnessDigest, EnvelopeSealer } from "../dist/crypto/envelope.js";
+import { signBundle } from "../dist/crypto/bundle.js";
+import { EnvelopeSealer } from "../dist/crypto/envelope.js";
 import { verifyMerklePath, verifyMerkleProof } from "../dist/crypto/merkle.js";
 import { loadNativeBackend } from "../dist/crypto/native-schnorr.js";
 import { portableBackend } from "../dist/crypto/portable-schnorr.js";
@@ -80,24 +81,24 @@ test("a mistyped secret is refused without being quoted", () => {
   assert.throws(() => parseKeyFile(viewerKeyText), /does not start with "tuvalo-trader-key-v1:"$/);
 });
 
-test("actions are committed, signed and sealed into the published envelopes", () => {
+test("bundles are committed, signed and sealed into the published envelopes", () => {
   const { ephemeral_secret: ephemeralSecret, proof_iteration_count: iterationCount, envelopes } = vectors.envelope;
   const key = { chainId, epoch, publicKey: vectors.epoch.envelope_key };
-  const sealer = new EnvelopeSealer(key, new Prover(iterationCount), ephemeralSecret);
+  const sealer = new EnvelopeSealer(key, ephemeralSecret);
   for (const expected of envelopes) {
-    const committed = commitAction(chainId, keys.key.publicKey, expected.action, expected.salt);
-    assert.deepEqual(committed.commitment, expected.commitment);
-    const signature = keys.key.signDigest(committed.commitment);
-    assert.deepEqual(signature, expected.signature);
-    assert.deepEqual(sealer.sealAction({ ...committed, signature }), expected.envelope);
-    assert.deepEqual(computeWitnessDigest({ ...committed, signature }, expected.envelope), expected.witness_digest);
+    const content = { header: expected.header, salt: expected.salt, slots: concatBytes(...expected.slots) };
+    const bundle = signBundle(chainId, keys.key, new Prover(iterationCount), content);
+    assert.deepEqual(new Uint8Array(bundle.commitments), concatBytes(...expected.commitments));
+    assert.deepEqual(bundle.signature, expected.signature);
+    assert.deepEqual(bundle.witnessDigest, expected.witness_digest);
+    assert.deepEqual(sealer.sealBundle(bundle), expected.envelope);
   }
 });
 
 test("each profile gives the published proof", () => {
   const { commitment, proofs } = vectors.proof;
   for (const { iteration_count: iterationCount, proof } of proofs) {
-    assert.deepEqual(new Prover(iterationCount).createProof(commitment), proof);
+    assert.deepEqual(new Prover(iterationCount).createProofs(commitment), proof);
   }
 });
 
@@ -180,12 +181,16 @@ test("the addon refuses arguments of another type or size, and keys off the curv
   assert.ok(!backend.createVerifier(new Uint8Array(32))(chainId, signDigest(chainId)));
 });
 
-test("the SDK uses the addon, and gives the same signature without it", async () => {
+test("the SDK uses the addon, and gives the same signature and proofs without it", async () => {
   assert.equal(signatureBackend, "native");
   const script = `import { signatureBackend, SigningKey } from "@tuvalo/sdk";
+    import { signBundle } from "../dist/crypto/bundle.js";
+    import { Prover } from "../dist/crypto/proof.js";
     const bytes = Buffer.from("${bytesToHex(chainId)}", "hex");
-    console.log(signatureBackend, new SigningKey(bytes).signDigest(bytes).join());`;
-  const commandArguments = ["--no-addons", "--input-type=module", "--eval", script];
-  const output = await runProgram(process.execPath, commandArguments, { cwd: import.meta.dirname });
-  assert.equal(output, `portable ${new SigningKey(chainId).signDigest(chainId).join()}\n`);
+    const content = { header: new Uint8Array(52), salt: bytes.subarray(16), slots: Buffer.alloc(128 * 32, 7) };
+    const { signature, proofs } = signBundle(bytes, new SigningKey(bytes), new Prover(5), content);
+    console.log(signatureBackend, signature.join(), proofs.join());`;
+  const runScript = (...flags) =>
+    runProgram(process.execPath, [...flags, "--input-type=module", "--eval", script], { cwd: import.meta.dirname });
+  assert.equal(await runScript("--no-addons"), (await runScript()).replace("native", "portable"));
 });
