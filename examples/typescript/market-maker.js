@@ -1,11 +1,12 @@
-// Quotes one bid and one ask around the oracle price, prints its fills, and cancels its quotes on Ctrl-C.
+// Quotes a ladder of bids and asks around the oracle price, prints its fills, and cancels its quotes on Ctrl-C.
 // Usage: node market-maker.js CHAIN_ID HOST:PORT KEY_FILE MARKET SIZE
 import { readFile } from "node:fs/promises";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { formatUnits, parseKeyFile, parseUnits, Trader } from "@tuvalo/sdk";
 
-const halfSpreadBps = 5n;
+const stepBps = 5n;
+const levels = [1n, 2n, 3n];
 const maxPositionQuotes = 10n;
 const quoteIntervalMs = 500;
 
@@ -24,35 +25,54 @@ const size = parseUnits(sizeText, lot);
 let position = (await trader.readAccountSummary()).positions.find((entry) => entry.market === market)?.size ?? 0n;
 let clientOrderId = BigInt(Date.now()) * 1000n;
 
+/** The client order ids of the quotes in the book. */
+const restingIds = new Set();
+
 trader.on("status", ({ state, height }) => console.log(`${state} at height ${height}`));
 trader.on("update", ({ events }) => {
-  for (const fill of events.filter((event) => event.kind === "fill" && event.market === market)) {
-    position = fill.positionSize;
-    console.log(`filled: ${fill.side} ${formatUnits(fill.size, lot)} at ${formatUnits(fill.price, tick)}`);
+  for (const event of events) {
+    if ((event.order ?? event).market !== market) continue;
+    // The account's other orders, such as a stop-loss, are not post-only.
+    if (event.order?.timeInForce === "post_only") restingIds.add(event.order.clientOrderId);
+    if (event.kind === "orderCancelled" || event.remainingSize === 0n) restingIds.delete(event.clientOrderId);
+    if (event.kind !== "fill") continue;
+    position = event.positionSize;
+    console.log(`filled: ${event.side} ${formatUnits(event.size, lot)} at ${formatUnits(event.price, tick)}`);
   }
 });
 
-// Actions execute in the order submitted, so none needs to wait for the one before.
+function makeLadder(oraclePrice) {
+  const step = (oraclePrice * stepBps) / 10_000n + 1n;
+  const makeQuote = (side, price) => {
+    return { kind: "placeOrder", clientOrderId: ++clientOrderId, market, side, price, size, timeInForce: "post_only" };
+  };
+  const quotes = [];
+  for (const level of levels) {
+    if (position + level * size <= maxPositionQuotes * size) quotes.push(makeQuote("buy", oraclePrice - level * step));
+    if (position - level * size >= -maxPositionQuotes * size)
+      quotes.push(makeQuote("sell", oraclePrice + level * step));
+  }
+  return quotes;
+}
+
 async function replaceQuotes() {
   const { oraclePrice, state, isMarkStale } = (await trader.readMarkets()).markets[market];
   if (state !== "trading") throw new Error(`${marketName} is ${state}`);
   if (isMarkStale) throw new Error(`${marketName} has no fresh oracle price`);
-  const offset = (oraclePrice * halfSpreadBps) / 10_000n + 1n;
   // If this program dies, the chain cancels its quotes. The default scope keeps the position's stop-loss.
   trader.submitOperation({ kind: "setDeadManSwitch", market, timeoutMs: 5000 });
-  trader.submitOperation({ kind: "cancelAll", market, scope: "resting" });
-  const placeQuote = (side, price) =>
-    trader.placeOrder({ clientOrderId: ++clientOrderId, market, side, price, size, timeInForce: "post_only" });
-  const quotes = [];
-  if (position < maxPositionQuotes * size) quotes.push(placeQuote("buy", oraclePrice - offset));
-  if (position > -maxPositionQuotes * size) quotes.push(placeQuote("sell", oraclePrice + offset));
-  const results = await Promise.all(quotes.map((quote) => quote.waitUntilFinal()));
+  const cancels = [...restingIds].map((clientOrderId) => ({ kind: "cancelOrder", clientOrderId, market }));
+  // The cancels always stand. The new ladder is placed whole, or not at all if an old quote has filled meanwhile.
+  const handles = trader.submitBatch([...cancels, ...makeLadder(oraclePrice)], { isAtomic: true });
+  const results = await Promise.all(handles.map((handle) => handle.waitUntilFinal()));
   console.log(
     `quoted around ${formatUnits(oraclePrice, tick)}:`,
-    ...results.map((result) => result.refusal ?? result.state),
+    ...results.slice(cancels.length).map((result) => result.refusal ?? result.state),
   );
 }
 
+// Actions execute in the order submitted, so the first ladder need not wait for the removal of an earlier run's quotes.
+trader.submitOperation({ kind: "cancelAll", market, scope: "resting" }, 40);
 let isRunning = true;
 process.once("SIGINT", () => (isRunning = false));
 while (isRunning) {

@@ -10,6 +10,7 @@ import { toError, UnknownEpochError, UnsupportedVersionError, VerificationError 
 import { OrderSender } from "./order-sender.js";
 import type { PromisePath } from "./order-sender.js";
 import { OrderTracker } from "./order-tracker.js";
+import { ProgressChecker } from "./progress-checker.js";
 import { RefusalSearch } from "./refusal-search.js";
 import type { MessageOf, Preconfirmation, ProvenUpdates, ValidatorMessage } from "./schema/messages.js";
 import type { AccountUpdate } from "./schema/trading.js";
@@ -45,6 +46,7 @@ export class AccountClient implements SessionHandler {
   readonly tracker: OrderTracker;
   readonly witnesses: WitnessLinks;
   private readonly sender: OrderSender;
+  private readonly progressChecker: ProgressChecker;
   private readonly dropProver: DropProver;
   private readonly updateChecker: UpdateChecker;
   private readonly refusalSearch: RefusalSearch;
@@ -78,6 +80,7 @@ export class AccountClient implements SessionHandler {
     this.hasDeliveredHeight = resumeAfter !== undefined;
     this.raiseUpdateHeight(resumeAfter ?? 0n);
     this.witnesses = new WitnessLinks(context);
+    this.progressChecker = new ProgressChecker(this.session, this.witnesses);
     this.dropProver = new DropProver(context, this.witnesses, (cause, validator) =>
       listener.onFailure(cause, validator),
     );
@@ -146,6 +149,7 @@ export class AccountClient implements SessionHandler {
       void this.proveDrop();
     if (link !== undefined) this.updateChecker.onTick();
     this.searchForRefusals();
+    if (this.hasUnresolvedOrders()) this.progressChecker.onTick();
     this.sender.onTick();
     this.queue.scheduleSigning();
     this.listener.onTick();

@@ -10,7 +10,8 @@ const unseenBlockMargin = 2;
 const expiryTimeMarginMs = 2000;
 export const stallAgeMs = 500;
 const maxLiveAgeMs = 3000;
-const maxResultLagMs = 1000;
+/** An expiry makes up for a result that has come this much later than usual. */
+export const maxResultLagMs = 1000;
 const maxClockDrift = 0.01;
 // While validators correct their clocks, block time runs up to 5% faster than real time.
 const minRealTimeRatio = 0.95;

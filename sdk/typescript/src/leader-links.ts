@@ -1,4 +1,5 @@
 // A direct client's logged-in links to the other validators, so that asking a leader takes one round trip.
+import { drawBackoffMs } from "./backoff.js";
 import { toError } from "./errors.js";
 import type { ValidatorInfo } from "./schema/chain.js";
 import type { ValidatorMessage } from "./schema/messages.js";
@@ -6,8 +7,7 @@ import { checkLogin, ValidatorLink } from "./validator-link.js";
 import type { LinkContext } from "./validator-link.js";
 
 const keepaliveIntervalMs = 15_000;
-const firstReopenDelayMs = 100;
-const maxReopenExponent = 4;
+const maxTimeoutExponent = 4;
 const maxHeight = 2n ** 64n - 1n;
 
 export interface LeaderListener {
@@ -87,8 +87,8 @@ export class LeaderLinks {
       link.close(toError(error));
     }
     const cause = await link.closed;
-    entry.failureCount = entry.isLoggedIn ? 0 : Math.min(failureCount + 1, maxReopenExponent);
-    entry.deadlineMs = performance.now() + firstReopenDelayMs * 2 ** entry.failureCount;
+    entry.failureCount = entry.isLoggedIn ? 0 : Math.min(failureCount + 1, maxTimeoutExponent);
+    entry.deadlineMs = performance.now() + drawBackoffMs(entry.failureCount);
     this.listener.onClose(cause, index);
   }
 }

@@ -6,7 +6,8 @@ import { randomInt } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { AnswerMonitor, confirmationTimeoutMs } from "./answer-monitor.js";
-import { ChainHead, stallAgeMs } from "./chain-head.js";
+import { drawBackoffMs } from "./backoff.js";
+import { ChainHead, maxResultLagMs, stallAgeMs } from "./chain-head.js";
 import { TimeoutError, toError, UnknownEpochError } from "./errors.js";
 import { raceLinks } from "./link-race.js";
 import type { LinkTarget } from "./link-race.js";
@@ -30,7 +31,6 @@ const progressTimeoutMs = 1000;
 const maxExcusedStallMs = 2000;
 const maxTimeoutFactor = 32;
 const timeoutFactorHalfLifeMs = 30_000;
-const retryDelayMs = 100;
 // After this many validators in a row were silent, the rest are tried concurrently.
 const maxSequentialTimeoutCount = 2;
 
@@ -81,6 +81,8 @@ export class Session {
   private readonly responsiveValidators = new Set<number>();
   private lastFrameTimeMs = 0;
   private probeTimeMs: number | undefined;
+  /** Since when late statuses have kept the client from signing. */
+  private delayStartMs: number | undefined;
   private roundTripMs = 0;
   // Doubles with each timeout and decays, so an overloaded or distant client does not move for ever.
   private timeoutFactor = 1;
@@ -115,9 +117,15 @@ export class Session {
     return this.activeTimeMs - this.lastFrameTimeMs > maxSilenceMs || this.head.exceedsLiveAge(performance.now());
   }
 
-  /** False when the head is too old to derive an expiry from, as after a blocked event loop. */
+  /** For how long the validator in use has shown no result above the head. */
+  get unchangedHeadMs(): number {
+    if (this.link === undefined) return 0;
+    return (this.link.statusRequestTimeMs ?? 0) - Math.max(this.head.verifiedAtMs, this.connectedAtMs);
+  }
+
+  /** False when the head is too old to derive an expiry from, as after a blocked event loop or a slow read. */
   get canSign(): boolean {
-    const canSend = this.link !== undefined || this.handler.usesDirectPath();
+    const canSend = this.link === undefined ? this.handler.usesDirectPath() : this.link.replyDelayMs <= maxResultLagMs;
     return canSend && performance.now() - this.head.shownAtMs < 1.5 * idleProbeDelayMs;
   }
 
@@ -127,7 +135,7 @@ export class Session {
     this.ticker = setInterval(() => this.handleTick(), tickMs);
     const { verifier } = this.context;
     let previousIndex = preferredValidator === undefined ? undefined : preferredValidator - 1;
-    while (!this.isStopped) {
+    for (let failedRoundCount = 0; !this.isStopped; ++failedRoundCount) {
       await this.findResponsiveTarget(seeds.map((address) => ({ address })));
       for (let failureCount = 0; verifier.latestEpoch >= 1;) {
         const { validators } = verifier.getCommittee();
@@ -138,9 +146,12 @@ export class Session {
         const candidates = failureCount === 1 && responsive.length > 0 ? responsive : validators;
         const validator = await this.chooseValidator(candidates, after);
         previousIndex = validator.index;
-        failureCount = (await this.useValidator(validator)) > progressTimeoutMs ? 1 : failureCount + 1;
+        const hasServed = (await this.useValidator(validator)) > progressTimeoutMs;
+        failureCount = hasServed ? 1 : failureCount + 1;
+        if (hasServed) failedRoundCount = 0;
       }
-      await sleep(retryDelayMs);
+      // It rejects when the session stops.
+      await sleep(drawBackoffMs(failedRoundCount), undefined, { signal: this.abortController.signal }).catch(() => {});
     }
   }
 
@@ -149,6 +160,13 @@ export class Session {
     clearInterval(this.ticker);
     this.attemptedLink?.close();
     this.link = undefined;
+  }
+
+  /** Another validator has shown `certificate`, which is above the head. Throws unless it is valid. */
+  leaveLaggingValidator(certificate: ResultCertificate): void {
+    const { height } = this.head;
+    this.addCertificate(certificate, false);
+    this.link?.close(new TimeoutError(`it stays at height ${height}, and another has height ${this.head.height}`));
   }
 
   /** Another validator has sent a message. */
@@ -200,7 +218,7 @@ export class Session {
       if (link.isClosed || this.head.height === 0n) throw new Error("no result was certified");
       this.roundTripMs = this.activeTimeMs - loginStartMs;
       this.connectedAtMs = performance.now();
-      this.probeTimeMs = undefined;
+      this.probeTimeMs = this.delayStartMs = undefined;
       this.answers = new AnswerMonitor();
       this.connectTimeoutCount = 0;
       this.link = link;
@@ -293,6 +311,7 @@ export class Session {
 
   private restartTimeouts(): void {
     if (this.probeTimeMs !== undefined) this.probeTimeMs = this.activeTimeMs;
+    this.delayStartMs = undefined;
     this.answers.onSharedSilence(this.activeTimeMs);
     this.transferAtMs = performance.now();
   }
@@ -326,15 +345,17 @@ export class Session {
       const startMs = this.answers.getConfirmationStartMs(unconfirmedTimeMs);
       checkTimeout(startMs, confirmationTimeoutMs, "pre-confirmation or refusal");
     }
+    this.delayStartMs = link.replyDelayMs > maxResultLagMs ? (this.delayStartMs ?? this.activeTimeMs) : undefined;
+    checkTimeout(this.delayStartMs, progressTimeoutMs, "timely status");
     checkStreak(this.answers.refusalStreakMs, maxRefusalStreakMs, "refused");
     checkStreak(this.answers.dropStreakMs, maxDropStreakMs, "dropped");
     if (this.probeTimeMs !== undefined) return;
 
-    let delayMs =
+    const maxHeadAgeMs =
       this.handler.hasUnresolvedOrders() || this.head.isAgeOverstated ? unresolvedProbeDelayMs : idleProbeDelayMs;
-    if (unconfirmedTimeMs !== undefined) delayMs = unconfirmedProbeDelayMs;
+    const delayMs = unconfirmedTimeMs === undefined ? maxHeadAgeMs : unconfirmedProbeDelayMs;
     const quietMs = this.activeTimeMs - Math.max(this.lastReplyTimeMs, unconfirmedTimeMs ?? 0);
-    const isHeadOld = performance.now() - this.head.shownAtMs > idleProbeDelayMs;
+    const isHeadOld = performance.now() - this.head.shownAtMs > maxHeadAgeMs || this.delayStartMs !== undefined;
     if (quietMs < delayMs && !isHeadOld) return;
     this.probeTimeMs = this.activeTimeMs;
     this.responsiveValidators.clear();

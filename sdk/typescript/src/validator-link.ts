@@ -50,6 +50,7 @@ export class ValidatorLink {
   /** When the request left that the latest status answers. Undefined if that status was pushed. */
   statusRequestTimeMs: number | undefined;
   minRoundTripMs: number | undefined;
+  private lastRoundTripMs = 0;
   /** The validator's own word for its newest result, and for whether that is too old. */
   height = 0n;
   isStalled = false;
@@ -75,6 +76,12 @@ export class ValidatorLink {
     if (this.transfer === undefined || performance.now() - this.transfer.progressTimeMs > maxTransferPauseMs)
       return false;
     return [...this.waiters].some(({ kinds }) => kinds.some((kind) => longReplyKinds.includes(kind)));
+  }
+
+  /** How much longer than the least round trip the last status request took, or the oldest pending one has taken. */
+  get replyDelayMs(): number {
+    const pendingMs = performance.now() - (this.statusRequests[0]?.timeMs ?? Infinity);
+    return Math.max(pendingMs, this.lastRoundTripMs) - (this.minRoundTripMs ?? 0);
   }
 
   get awaitsStatus(): boolean {
@@ -212,7 +219,10 @@ export class ValidatorLink {
     // A reply has a certificate unless the request knew its height. A pushed status never has one.
     const isReply = request !== undefined && (certificate !== undefined || height <= request.knownHeight);
     this.statusRequestTimeMs = isReply ? this.statusRequests.shift()?.timeMs : undefined;
-    if (isReply) this.minRoundTripMs = Math.min(this.minRoundTripMs ?? Infinity, performance.now() - request.timeMs);
+    if (isReply) {
+      this.lastRoundTripMs = performance.now() - request.timeMs;
+      this.minRoundTripMs = Math.min(this.minRoundTripMs ?? Infinity, this.lastRoundTripMs);
+    }
     this.height = height;
     this.isStalled = state !== "live";
   }

@@ -1,0 +1,54 @@
+// A validator whose disk has stalled still answers, and shows the chain as halted. Only another validator's newer result
+// tells the two apart, so this asks for one while orders wait and no result comes.
+import { toError, UnknownEpochError } from "./errors.js";
+import type { ValidatorInfo } from "./schema/chain.js";
+import { connectTimeoutMs } from "./session.js";
+import type { Session } from "./session.js";
+import type { WitnessLinks } from "./witness-links.js";
+
+const overdueResultMs = 100;
+const firstIntervalMs = 50;
+const maxIntervalMs = 500;
+/** Each needs a connection. */
+const maxAskedCount = 3;
+/** A result reaches the validators at different times, so a lead of one block shows nothing. */
+const minLeadBlocks = 2n;
+
+export class ProgressChecker {
+  private nextCheckTimeMs = 0;
+  private checkCount = 0;
+
+  constructor(
+    private readonly session: Session,
+    private readonly witnesses: WitnessLinks,
+  ) {}
+
+  /** Call it at each tick while orders are unresolved. */
+  onTick(): void {
+    const { session } = this;
+    const unchangedMs = session.unchangedHeadMs;
+    const nowMs = performance.now();
+    if (unchangedMs < session.scaleTimeout(overdueResultMs) || nowMs < this.nextCheckTimeMs) return;
+    // A halt is long, and every trader with orders asks in it.
+    this.nextCheckTimeMs = nowMs + Math.min(Math.max(unchangedMs / 4, firstIntervalMs), maxIntervalMs);
+    const others = this.witnesses.rankValidators(new Set()).filter(({ index }) => index !== session.validator?.index);
+    const validator = others[this.checkCount++ % Math.min(others.length, maxAskedCount)];
+    if (validator !== undefined) void this.askValidator(validator);
+  }
+
+  private async askValidator(validator: ValidatorInfo): Promise<void> {
+    const { session } = this;
+    const { link: ingress, head } = session;
+    const knownHeight = head.height;
+    const timeoutMs = session.scaleTimeout(connectTimeoutMs);
+    const { link, settled } = this.witnesses.getWitness(validator, timeoutMs);
+    try {
+      await settled;
+      const { certificate } = await link.requestReply({ kind: "statusRequest", knownHeight }, "status", timeoutMs);
+      if (certificate === undefined || certificate.header.height < knownHeight + minLeadBlocks) return;
+      if (session.link === ingress && head.height === knownHeight) session.leaveLaggingValidator(certificate);
+    } catch (error) {
+      if (!(error instanceof UnknownEpochError)) link.close(toError(error));
+    }
+  }
+}
