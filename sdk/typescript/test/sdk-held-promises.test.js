@@ -14,7 +14,7 @@ import {
   trackBundle,
 } from "./support.js";
 
-const makeAnswer = (round) => ({ evidence: { promise: { epoch: 1, round } } });
+const makeAnswer = (round) => ({ leader: 2, evidence: { promise: { epoch: 1, round } } });
 const makeProgress = (state, round) => ({ state, ...makeAnswer(round) });
 
 /** Validator 2 has promised a bundle for round 11 while round 10 is open. */
