@@ -82,9 +82,9 @@ test("a value outside its field's range is refused, naming the field", () => {
   assert.throws(() => encodeCancel({ kind: "cancel" }), /expected one of placeOrder, .* not cancel/);
 });
 
-const firstBundle = decode(ProvenBundle, hexToBytes(vectors.first_bundle));
-
 test("the first bundle has the saved orders' ids", () => {
+  // A ProvenBundle is a SignedBundle and a list of proofs.
+  const firstBundle = decode(ProvenBundle, hexToBytes(`${vectors.first_signed_bundle}00000000`));
   const header = decode(BundleHeader, firstBundle.header);
   assert.equal(bytesToHex(header.account), vectors.account_id);
   assert.equal(header.firstSequence, 1n);
