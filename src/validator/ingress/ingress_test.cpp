@@ -443,7 +443,7 @@ TEST_F(IngressTest, ClosingTheReservationHandsOverEveryPromiseAndEndsThem) {
 TEST_F(IngressTest, PromisesNoOrderThatIsExpiredOrOfAnotherAccount) {
   RawTrader other(chain, 1);
   trader.log_in();
-  trader.send(PromiseRequest{{{trader.sign(PlaceOrder{}, 0), {}}, {other.sign(), {}}}});
+  trader.send(PromiseRequest{{trader.prove(trader.sign(PlaceOrder{}, 0)), {other.sign(), {}}}});
   EXPECT_THAT(trader.collect<Preconfirmation>(), IsEmpty());
 }
 
@@ -453,14 +453,15 @@ TEST_F(IngressTest, PromisesNoOrderThatExpiresBelowItsBlock) {
   validator.ingress->set_reservation(
       {{{chain.get_epoch(), Round(100)}, chain.validator_keys[0], chain.get_height() + 4}});
   validator.ingress->load_stream_gaps(chain.get_height(), {});
-  trader.send(PromiseRequest{{{trader.sign(PlaceOrder{}, 3), {}}, {trader.sign(PlaceOrder{}, 4), {}}}});
+  trader.send(PromiseRequest{{trader.prove(trader.sign(PlaceOrder{}, 3)), trader.prove(trader.sign(PlaceOrder{}, 4))}});
   EXPECT_THAT(trader.collect<Preconfirmation>().at(0).orders, SizeIs(1));
 }
 
 TEST_F(IngressTest, PromisesNoOrderWhoseExpiryIsTooFarForTheNextBlock) {
   trader.log_in();
   chain.is_halted = true;
-  trader.send(PromiseRequest{{{trader.sign(PlaceOrder{}, 41), {}}, {trader.sign(PlaceOrder{}, 42), {}}}});
+  trader.send(
+      PromiseRequest{{trader.prove(trader.sign(PlaceOrder{}, 41)), trader.prove(trader.sign(PlaceOrder{}, 42))}});
   EXPECT_THAT(trader.collect<Preconfirmation>().at(0).orders, SizeIs(1));
 }
 
