@@ -21,7 +21,7 @@ typescript: node_modules/.package-lock.json
 	@scripts/install-packages build
 	@npm run --silent build
 
-# What `tuvalo bridge deploy` and `tuvalo devnet up --bridge` need.
+# What `tuvalo contract deploy` and `tuvalo devnet up --bridge` need.
 contracts: build/contracts/TuvaloBridge.hex
 build/contracts/TuvaloBridge.hex: node_modules/.package-lock.json $(wildcard contracts/*)
 	@node contracts/build.js build/contracts

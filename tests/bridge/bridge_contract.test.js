@@ -369,6 +369,26 @@ test("a blocked recipient delays no other, and is paid later", async () => {
   for (const { recipient } of [blocked, other]) assert.equal(await bridge.getBalance(recipient), usd);
 });
 
+test("the relay fee is the last part of a withdrawal, and a smaller withdrawal pays none", async () => {
+  const bridge = await deployFundedBridge({ relayFee: 2n * usd });
+  const withdrawals = [2n, 10n, 7n, 989n].map((amount, number) => makeWithdrawal(number, amount * usd));
+  await bridge.token.send("setBlocked", withdrawals[2].recipient, true);
+  const checkpoint = await submitPayableCheckpoint(bridge, withdrawals);
+  const previousBalance = await bridge.getBalance(evm.account);
+  const readBalances = async () => [
+    ...(await Promise.all(withdrawals.map(({ recipient }) => bridge.getBalance(recipient)))),
+    (await bridge.getBalance(evm.account)) - previousBalance,
+    (await bridge.contract.read("getSummary")).totalPaid,
+  ];
+  const toUnits = (...amounts) => amounts.map((amount) => amount * usd);
+
+  await bridge.pay(checkpoint); // The hourly limit leaves half of the last fee unpaid.
+  assert.deepEqual(await readBalances(), toUnits(2n, 8n, 0n, 987n, 3n, 1_000n));
+  await evm.advanceTime(3_600);
+  await bridge.pay(checkpoint, [...checkpoint.withdrawals, ...checkpoint.withdrawals]);
+  assert.deepEqual(await readBalances(), toUnits(2n, 8n, 0n, 987n, 4n, 1_001n));
+});
+
 test("with 21 validators and 16 million earlier withdrawals, each of 100 costs under 100,000 gas", async (context) => {
   const largeSet = new ValidatorSet(Array(21).fill(1), "large");
   const bridge = await deployFundedBridge({}, largeSet);

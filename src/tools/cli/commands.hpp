@@ -25,6 +25,7 @@ void add_gateway_command(Command& root);
 void add_staking_commands(Command& root);
 void add_evidence_commands(Command& root);
 void add_bridge_commands(Command& root);
+void add_contract_commands(Command& root);
 
 // In the order of `tuvalo --help`.
 inline constexpr std::array command_groups{
@@ -42,8 +43,11 @@ inline constexpr std::array command_groups{
     add_staking_commands,   //
     add_evidence_commands,  //
     add_bridge_commands,    //
+    add_contract_commands,  //
 };
 
+// `withdrawal status` and `withdrawal redeem`.
+void add_redemption_commands(Command& withdrawal_group);
 // Every option of `devnet create` but --dir.
 void add_create_options(Command& command, devnet::CreateOptions& options);
 

@@ -34,13 +34,28 @@ void add_creating_command(Command& group, std::string name, std::string descript
   auto& options = command.create_state<devnet::CreateOptions>();
   command.add_option("--dir", options.directory, "The directory to create; it must be empty or absent").require();
   add_create_options(command, options);
-  command.run = [&options, starts_nodes]() -> Result<> {
+  auto& has_bridge = command.create_state<bool>();
+  auto& bridge = command.create_state<devnet::BridgeOptions>();
+  if (starts_nodes) {
+    command.add_option("--bridge", has_bridge, "Also run an EVM node, the bridge contract and a bridge per validator");
+    command.add_option("--dispute-seconds", bridge.dispute_s, "With --bridge, from a checkpoint to its first payment");
+    command.add_option("--handover-seconds", bridge.handover_s, "With --bridge, from a handover until its set governs");
+  }
+  command.run = [&, starts_nodes]() -> Result<> {
+    devnet::StartOptions start_options;
+    if (has_bridge) {
+      if (options.host_list_path) return make_error("--bridge needs all nodes on this host; leave out --hosts");
+      TUVALO_TRY(devnet::check_bridge_options(bridge));
+      bridge.base_port = options.base_port;
+      start_options.bridge = bridge;
+    }
     const Devnet devnet = TUVALO_TRY(devnet::create_devnet(options));
-    if (starts_nodes) TUVALO_TRY(devnet::bring_up(devnet, {}, std::cerr));
+    if (starts_nodes) TUVALO_TRY(devnet::bring_up(devnet, start_options, std::cerr));
     std::cout << "chain id " << to_hex(devnet.genesis.compute_chain_id()) << '\n';
     for (const devnet::Node& node : devnet.nodes) {
       std::cout << node.get_name() << ' ' << (node.http_url.empty() ? node.host : node.http_url) << '\n';
     }
+    if (has_bridge) std::cout << TUVALO_TRY(devnet::format_bridges(devnet));
     return {};
   };
 }

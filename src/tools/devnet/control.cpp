@@ -87,6 +87,7 @@ Result<> write_listing(const Devnet& devnet) {
     }
     listing.at(fmt::format("{}s", get_name(node.role))).as_array().push_back(std::move(entry));
   }
+  TUVALO_TRY(list_bridges(devnet, listing));
   return launch::replace_text_file(devnet.directory / "devnet.json", json::serialize(listing) + "\n");
 }
 
@@ -187,6 +188,7 @@ Result<> start_nodes(const Devnet& devnet, const StartOptions& options) {
     const Result<> started = start_node(devnet, node, options);
     if (result && !started) result = make_error("cannot start {}: {}", node.get_name(), started.error().message);
   }
+  if (result) result = start_bridges(devnet, options.selection.validator_index);
   TUVALO_TRY(write_listing(devnet));
   return result;
 }
@@ -194,6 +196,7 @@ Result<> start_nodes(const Devnet& devnet, const StartOptions& options) {
 Result<> stop_nodes(const Devnet& devnet, const NodeSelection& selection) {
   const auto lock = TUVALO_TRY(lock_directory(devnet.directory));
   if (!selection.validator_index) TUVALO_TRY(stop_gateways(devnet));
+  TUVALO_TRY(stop_bridges(devnet, selection.validator_index));
   std::vector<ProcessId> processes;
   for (const Node& node : TUVALO_TRY(select_nodes(devnet, selection))) {
     if (const std::optional<NodeState> state = TUVALO_TRY(read_state(devnet, node)))
@@ -227,7 +230,11 @@ Result<> bring_up(const Devnet& devnet, const StartOptions& options, std::ostrea
     TUVALO_TRY(start_nodes(devnet, options));
     progress << fmt::format("started {} nodes in {}\n", devnet.nodes.size(), devnet.directory.string());
     TUVALO_TRY(wait_until_live(devnet));
-    return fund_traders(devnet, progress);
+    TUVALO_TRY(fund_traders(devnet, progress));
+    if (!options.bridge) return {};
+    TUVALO_TRY(create_bridges(devnet, *options.bridge));
+    progress << "deployed the bridge contract and started the bridges\n";
+    return write_listing(devnet);
   };
   Result<> result = start_and_fund();
   if (!result) TUVALO_TRY(stop_nodes(devnet));

@@ -3,6 +3,7 @@
 
 #include <ostream>
 
+#include "devnet/bridges.hpp"
 #include "devnet/create.hpp"
 #include "devnet/process.hpp"
 
@@ -23,6 +24,7 @@ struct StartOptions {
   // or created again for a chain that has already run, so that the validator behaves as after a lost disk.
   bool is_rejoining = false;
   Lifetime lifetime = Lifetime::detached;
+  std::optional<BridgeOptions> bridge;  // If set, bring_up() creates the bridges.
 };
 
 // Starts the selected nodes that are not running, and does not wait for them.

@@ -8,6 +8,7 @@
 #include <sstream>
 
 #include "client/client.hpp"
+#include "devnet/bridges.hpp"
 #include "devnet/feeder.hpp"
 #include "net/system_runtime.hpp"
 
@@ -197,6 +198,7 @@ Result<crypto::TraderKeys> fund_personal_account(const Devnet& devnet) {
 }
 
 Result<> deposit_collateral(const Devnet& devnet, const crypto::AccountId& account, protocol::Money amount) {
+  if (has_bridges(devnet)) return deposit_through_bridge(devnet, account, amount);
   const std::unique_ptr<Feeder> feeder = TUVALO_TRY(Feeder::create(devnet));
   feeder->add_deposit(account, amount);
   return feeder->wait_until_applied(progress_timeout);

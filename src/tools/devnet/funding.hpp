@@ -19,7 +19,7 @@ namespace tuvalo::devnet {
 // load. Returns its keys.
 [[nodiscard]] Result<crypto::TraderKeys> fund_personal_account(const Devnet& devnet);
 
-// Has every validator attest a new deposit, and returns once the chain has credited it.
+// Makes a new deposit, through the bridge contract if the devnet has one, and returns once the chain has credited it.
 [[nodiscard]] Result<> deposit_collateral(const Devnet& devnet, const crypto::AccountId& account,
                                           protocol::Money amount);
 

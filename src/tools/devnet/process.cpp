@@ -14,6 +14,7 @@
 #include <sstream>
 
 #include "devnet/wait.hpp"
+#include "launch/toml_schema.hpp"
 
 namespace tuvalo::devnet {
 namespace {
@@ -78,12 +79,21 @@ bool signal_and_wait(const std::vector<ProcessId>& processes, int signal_number)
   });
 }
 
+void bind_process(launch::TomlSchema& schema, ProcessId& process) {
+  schema.require("pid", process.pid, 0);
+  schema.require("start_time_ticks", process.start_time_ticks);
+}
+
 }  // namespace
 
 Result<ProcessId> start_process(const std::vector<std::string>& arguments, const launch::Path& log_path,
                                 Lifetime lifetime) {
   std::vector<std::string> words{std::filesystem::read_symlink("/proc/self/exe")};
   words.insert(words.end(), arguments.begin(), arguments.end());
+  return start_program(std::move(words), log_path, lifetime);
+}
+
+Result<ProcessId> start_program(std::vector<std::string> words, const launch::Path& log_path, Lifetime lifetime) {
   std::vector<char*> argv(words.size() + 1);
   std::ranges::transform(words, argv.begin(), [](std::string& word) { return word.data(); });
 
@@ -95,6 +105,18 @@ Result<ProcessId> start_process(const std::vector<std::string>& arguments, const
   close(log_descriptor);
   if (pid < 0) return make_error("cannot start a process: {}", std::strerror(fork_error));
   return ProcessId{pid, read_status(pid).value_or(ProcessStatus()).start_time_ticks};
+}
+
+Result<> record_process(const launch::Path& directory, ProcessId process) {
+  return launch::replace_text_file(directory / "process.toml",
+                                   launch::format_toml([&](auto& schema) { bind_process(schema, process); }));
+}
+
+Result<std::optional<ProcessId>> find_recorded_process(const launch::Path& directory) {
+  if (!std::filesystem::exists(directory / "process.toml")) return std::nullopt;
+  ProcessId process;
+  TUVALO_TRY(launch::read_toml_file(directory / "process.toml", [&](auto& schema) { bind_process(schema, process); }));
+  return is_running(process) ? std::optional(process) : std::nullopt;
 }
 
 std::string read_last_line(const launch::Path& path) {

@@ -3,6 +3,7 @@
 
 #include <sys/types.h>
 
+#include <optional>
 #include <vector>
 
 #include "launch/text_file.hpp"
@@ -23,6 +24,14 @@ enum class Lifetime : uint8_t {
 // Runs this program with `arguments`, appending its output to `log_path`.
 [[nodiscard]] Result<ProcessId> start_process(const std::vector<std::string>& arguments, const launch::Path& log_path,
                                               Lifetime lifetime);
+
+// As start_process(), for the program whose path is the first of `words`.
+[[nodiscard]] Result<ProcessId> start_program(std::vector<std::string> words, const launch::Path& log_path,
+                                              Lifetime lifetime);
+
+// These keep a process's id in `directory`/process.toml. The second returns nothing unless that process is running.
+[[nodiscard]] Result<> record_process(const launch::Path& directory, ProcessId process);
+[[nodiscard]] Result<std::optional<ProcessId>> find_recorded_process(const launch::Path& directory);
 
 // Of a log file. Empty if it cannot be read.
 std::string read_last_line(const launch::Path& path);

@@ -6,7 +6,6 @@
 #include "devnet/ports.hpp"
 #include "devnet/wait.hpp"
 #include "gateway/config.hpp"
-#include "launch/toml_schema.hpp"
 #include "net/http.hpp"
 #include "wallet/key_file.hpp"
 
@@ -15,18 +14,6 @@ namespace {
 
 constexpr Duration startup_timeout = 60s;
 constexpr std::string_view directory_prefix = "gateway-";
-
-void bind_process(launch::TomlSchema& schema, ProcessId& process) {
-  schema.require("pid", process.pid, 0);
-  schema.require("start_time_ticks", process.start_time_ticks);
-}
-
-Result<std::optional<ProcessId>> find_running_process(const Path& directory) {
-  if (!std::filesystem::exists(directory / "process.toml")) return std::nullopt;
-  ProcessId process;
-  TUVALO_TRY(launch::read_toml_file(directory / "process.toml", [&](auto& schema) { bind_process(schema, process); }));
-  return is_running(process) ? std::optional(process) : std::nullopt;
-}
 
 // Fails, naming the cause, if `port` is in use.
 Result<net::Address> find_free_address(uint16_t port) {
@@ -48,10 +35,9 @@ Result<ProcessId> launch_gateway(const Devnet& devnet, const Path& directory, st
     config.observer_url = observers.front().http_url;
   }
   TUVALO_TRY(launch::replace_text_file(directory / "config.toml", gateway::format_config(config)));
-  ProcessId process = TUVALO_TRY(
+  const ProcessId process = TUVALO_TRY(
       start_process({"gateway", "--config", directory / "config.toml"}, directory / "log", Lifetime::detached));
-  TUVALO_TRY(launch::replace_text_file(directory / "process.toml",
-                                       launch::format_toml([&](auto& schema) { bind_process(schema, process); })));
+  TUVALO_TRY(record_process(directory, process));
   return process;
 }
 
@@ -63,7 +49,7 @@ Result<std::string> start_gateway(const Devnet& devnet, std::optional<uint32_t> 
                                                         trader_index ? std::to_string(*trader_index) : "personal");
   const gateway::Credentials credentials =
       TUVALO_TRY(gateway::read_or_create_credentials(directory / "data", directory / "trader.key"));
-  std::optional<ProcessId> process = TUVALO_TRY(find_running_process(directory));
+  std::optional<ProcessId> process = TUVALO_TRY(find_recorded_process(directory));
   if (!process) process = TUVALO_TRY(launch_gateway(devnet, directory, trader_index, port));
   const net::Address address = TUVALO_TRY(gateway::read_config(directory / "config.toml")).listen;
   if (port != 0 && port != address.port) {
@@ -97,7 +83,7 @@ Result<> stop_gateways(const Devnet& devnet) {
   std::error_code error;
   for (const auto& entry : std::filesystem::directory_iterator(devnet.directory, error)) {
     if (!entry.path().filename().string().starts_with(directory_prefix)) continue;
-    if (const std::optional<ProcessId> process = TUVALO_TRY(find_running_process(entry.path())))
+    if (const std::optional<ProcessId> process = TUVALO_TRY(find_recorded_process(entry.path())))
       processes.push_back(*process);
   }
   return stop_processes(processes);

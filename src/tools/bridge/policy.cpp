@@ -1,0 +1,171 @@
+#include "bridge/policy.hpp"
+
+namespace tuvalo::bridge {
+namespace {
+
+constexpr size_t max_batch_count = 100;
+constexpr int64_t grace_periods_per_dispute = 4;
+
+// Of those whose dispute period ends by `max_payout_time_s`.
+std::optional<Checkpoint> find_largest_checkpoint(const Observations& observations, uint64_t max_payout_time_s) {
+  std::vector<Checkpoint> checkpoints = observations.contract->history.checkpoints;
+  std::ranges::sort(checkpoints, std::greater(), &Checkpoint::withdrawal_count);
+  const auto found = std::ranges::find_if(checkpoints, [&](const Checkpoint& checkpoint) {
+    return checkpoint.payout_time_s <= max_payout_time_s && observations.is_genuine(checkpoint);
+  });
+  return found != checkpoints.end() ? std::optional(*found) : std::nullopt;
+}
+
+// Whether relaying leaf `index` would earn the fee.
+bool is_rewarded(const Observations& observations, uint64_t index) {
+  const ContractState& contract = *observations.contract;
+  const auto amount = static_cast<uint64_t>(observations.log.get_authorizations()[index].amount.value);
+  const Payment payment = contract.history.get_payment(observations.log.get_leaf(index));
+  return amount > contract.summary.relay_fee_micro_usd && payment.paid_micro_usd < amount &&
+         !payment.has_failed_transfer;
+}
+
+// Newest first. An older handover helps if too few of the signing set are left to sign the newest.
+void add_set_tasks(const Observations& observations, std::vector<RelayTask>& tasks) {
+  const ContractState& contract = *observations.contract;
+  const auto& installed = contract.history.sets;
+  for (auto set = observations.sets.rbegin(); set != observations.sets.rend(); ++set) {
+    const auto& [epoch, members] = *set;
+    const auto handover = installed.find(epoch);
+    if (epoch > installed.rbegin()->first) {
+      const Statement statement{StatementKind::handover, contract.history.generation, epoch.value,
+                                compute_set_hash(members)};
+      tasks.push_back({fmt::format("the handover to epoch {}", epoch), statement, members});
+    } else if (handover != installed.end() && handover != installed.begin() && handover->second.members == members &&
+               handover->second.activation_time_s <= contract.head.time_s) {
+      tasks.push_back(
+          {.name = fmt::format("the activation of epoch {}", epoch), .call_data = encode_activation_call(epoch)});
+    }
+  }
+}
+
+void add_payment_task(const Observations& observations, std::vector<RelayTask>& tasks) {
+  const ContractState& contract = *observations.contract;
+  const std::optional<Checkpoint> checkpoint = find_largest_checkpoint(observations, contract.head.time_s);
+  if (!checkpoint) return;
+  std::vector<ProvenWithdrawal> batch;
+  uint64_t available = contract.summary.available_micro_usd;
+  for (uint64_t index = 0; index < checkpoint->withdrawal_count && batch.size() < max_batch_count; ++index) {
+    if (!is_rewarded(observations, index)) continue;
+    const uint64_t amount = observations.get_unpaid_amount(index);
+    // A part of a withdrawal is worth its gas only if it is large.
+    if (amount > available && 2 * available < contract.summary.hourly_limit_micro_usd) continue;
+    batch.push_back(observations.log.prove_withdrawal(index, checkpoint->withdrawal_count));
+    available -= std::min(amount, available);
+  }
+  if (batch.empty()) return;
+  const uint64_t first_index = batch.front().path.index;
+  tasks.push_back({.name = fmt::format("the payments from leaf {}, with {} micro-USD unpaid", first_index,
+                                       observations.get_unpaid_amount(first_index)),
+                   .call_data = encode_payment_call(checkpoint->root, batch)});
+}
+
+void add_checkpoint_task(const Observations& observations, Duration interval, std::vector<RelayTask>& tasks) {
+  const ContractState& contract = *observations.contract;
+  const std::optional<Checkpoint> last = find_largest_checkpoint(observations, UINT64_MAX);
+  const uint64_t covered_count = last ? last->withdrawal_count : 0;
+  if (covered_count >= observations.withdrawal_count) return;
+  if (last && last->payout_time_s + interval / 1s > contract.head.time_s + contract.summary.dispute_s) return;
+  RelayTask task{.name = fmt::format("the checkpoint after leaf count {}", covered_count),
+                 .statement = Statement{StatementKind::checkpoint, contract.history.generation,
+                                        observations.withdrawal_count,
+                                        observations.log.compute_root(observations.withdrawal_count)},
+                 .is_rewarded = false};
+  for (uint64_t index = covered_count; index < observations.withdrawal_count && !task.is_rewarded; ++index)
+    task.is_rewarded = is_rewarded(observations, index);
+  tasks.push_back(std::move(task));
+}
+
+}  // namespace
+
+bool Observations::is_genuine(const Checkpoint& checkpoint) const {
+  return checkpoint.withdrawal_count <= withdrawal_count &&
+         log.compute_root(checkpoint.withdrawal_count) == checkpoint.root;
+}
+
+bool Observations::is_genuine(Epoch epoch, const BridgeSet& set) const {
+  const auto known = sets.find(epoch);
+  return known != sets.end() && known->second == set;
+}
+
+std::optional<Checkpoint> Observations::find_checkpoint(uint64_t index) const {
+  for (const Checkpoint& checkpoint : contract->history.checkpoints) {
+    if (index < checkpoint.withdrawal_count && is_genuine(checkpoint)) return checkpoint;
+  }
+  return std::nullopt;
+}
+
+uint64_t Observations::get_unpaid_amount(uint64_t index) const {
+  return log.get_authorizations()[index].amount.value - contract->history.get_payment(log.get_leaf(index)).paid_micro_usd;
+}
+
+Result<> check_statement(const Observations& observations, const Statement& statement) {
+  const uint64_t generation = observations.contract->history.generation;
+  if (statement.generation != generation)
+    return make_error("the generation is {}, expected {}", statement.generation, generation);
+  if (statement.kind == StatementKind::lock)
+    return observations.alarm ? Result<>() : make_error("this process sees no reason to lock");
+  if (observations.alarm) return make_error("this process locks the contract: {}", *observations.alarm);
+  if (statement.kind == StatementKind::checkpoint) {
+    if (observations.deficit_micro_usd > 0)
+      return make_error("the contract lacks {} micro-USD of what the chain owes", observations.deficit_micro_usd);
+    if (observations.is_genuine({statement.number, statement.hash})) return {};
+  } else if (statement.kind == StatementKind::handover && statement.number <= UINT32_MAX) {
+    const auto set = observations.sets.find(Epoch(statement.number));
+    if (set != observations.sets.end() && compute_set_hash(set->second) == statement.hash) return {};
+  }
+  return make_error("the validator's state has no such {}", get_name(statement.kind));
+}
+
+std::optional<std::string> AlarmDetector::find_alarm(const Observations& observations, bool is_contract_current,
+                                                     TimePoint now) {
+  const ContractState& contract = *observations.contract;
+  if (observations.conflicting_deposit_id)
+    return fmt::format("the chain credited deposit {} with other contents", *observations.conflicting_deposit_id);
+  std::vector<std::string> suspicions;
+  if (observations.contract != checked_contract_) {
+    for (const Checkpoint& checkpoint : contract.history.checkpoints) {
+      if (observations.is_genuine(checkpoint)) continue;
+      suspicions.push_back(fmt::format("the chain never made checkpoint {} with the leaf count {}",
+                                       to_hex(checkpoint.root), checkpoint.withdrawal_count));
+      if (checkpoint.withdrawal_count <= observations.withdrawal_count) return suspicions.back();
+    }
+    if (suspicions.empty()) checked_contract_ = observations.contract;
+  }
+  for (auto set = std::next(contract.history.sets.begin()); set != contract.history.sets.end(); ++set) {
+    if (observations.is_genuine(set->first, set->second.members)) continue;
+    suspicions.push_back(fmt::format("the chain never had the set of the handover to epoch {}", set->first));
+    if (observations.sets.contains(set->first)) return suspicions.back();
+  }
+  if (observations.deficit_micro_usd > 0 && is_contract_current)
+    suspicions.emplace_back("the chain has credited more than the contract received");
+
+  std::map<std::string, TimePoint> first_times;
+  for (const std::string& suspicion : suspicions)
+    first_times[suspicion] = first_times_.try_emplace(suspicion, now).first->second;
+  first_times_ = std::move(first_times);
+  const Duration grace_period = Duration(static_cast<int64_t>(contract.summary.dispute_s) * 1s) / grace_periods_per_dispute;
+  for (const auto& [suspicion, first_time] : first_times_) {
+    if (now - first_time >= grace_period) return suspicion;
+  }
+  return std::nullopt;
+}
+
+std::vector<RelayTask> list_relay_tasks(const Observations& observations, Duration checkpoint_interval) {
+  const ContractHistory& history = observations.contract->history;
+  if (history.is_locked) return {};
+  if (observations.alarm) return {{"the lock", Statement{StatementKind::lock, history.generation}}};
+  std::vector<RelayTask> tasks;
+  add_set_tasks(observations, tasks);
+  if (observations.deficit_micro_usd > 0) return tasks;
+  add_checkpoint_task(observations, checkpoint_interval, tasks);
+  add_payment_task(observations, tasks);
+  return tasks;
+}
+
+}  // namespace tuvalo::bridge

@@ -1,0 +1,58 @@
+// The decisions of a bridge process, without I/O: what it signs, when it locks, and what it relays.
+#pragma once
+
+#include "bridge/contract_reader.hpp"
+#include "bridge/withdrawal_log.hpp"
+
+namespace tuvalo::bridge {
+
+using TimePoint = std::chrono::steady_clock::time_point;
+
+// What the process knows of the two chains.
+struct Observations {
+  WithdrawalLog log;
+  ContractStatePtr contract;      // Null until both chains have answered, and no function below may be called.
+  uint64_t withdrawal_count = 0;  // the prefix of `log` that matched the validator's root
+  execution::BridgeSets sets;     // every set that the validator has shown
+  // What the chain has credited beyond the contract's deposits and its other funds.
+  uint64_t deficit_micro_usd = 0;
+  std::optional<uint64_t> conflicting_deposit_id;  // of this generation, and credited with other contents
+  std::optional<std::string> alarm;                // why the contract must be locked
+
+  bool is_genuine(const Checkpoint& checkpoint) const;
+  bool is_genuine(Epoch epoch, const BridgeSet& set) const;
+  // The first of those that cover leaf `index`.
+  std::optional<Checkpoint> find_checkpoint(uint64_t index) const;
+  uint64_t get_unpaid_amount(uint64_t index) const;
+};
+
+// Fails with the reason why this process does not sign `statement`.
+[[nodiscard]] Result<> check_statement(const Observations& observations, const Statement& statement);
+
+// Decides when to lock. What contradicts the validator's state raises the alarm at once. What the state only lacks may
+// be the validator's lag, and raises it after a quarter of the dispute period.
+class AlarmDetector {
+ public:
+  // Call it after each answer of a validator that is current. A deficit counts only if `is_contract_current`.
+  std::optional<std::string> find_alarm(const Observations& observations, bool is_contract_current, TimePoint now);
+  // Call it while the validator cannot confirm anything.
+  void reset() { first_times_.clear(); }
+
+ private:
+  std::map<std::string, TimePoint> first_times_;  // by suspicion
+  ContractStatePtr checked_contract_;             // the last state whose checkpoints were all genuine
+};
+
+// A transaction that is due. It is a statement that needs signatures, or else a finished call.
+struct RelayTask {
+  std::string name;  // equal in all bridge processes, for as long as it stays due
+  std::optional<Statement> statement;
+  BridgeSet next_set;
+  Bytes call_data;
+  bool is_rewarded = true;  // If false, only a trader sends it.
+};
+
+// In the order of priority.
+std::vector<RelayTask> list_relay_tasks(const Observations& observations, Duration checkpoint_interval);
+
+}  // namespace tuvalo::bridge

@@ -1,0 +1,116 @@
+#include "bridge/bridge_testing.hpp"
+
+namespace tuvalo::bridge {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+class PolicyTest : public testing::Test {
+ protected:
+  PolicyTest() {
+    observations.log = WithdrawalLog::open(directory.get_path()).value();
+    EXPECT_TRUE(observations.log.append(make_withdrawals(5)));
+    observations.withdrawal_count = 4;
+    observations.sets = {{Epoch(1), make_set(1)}};
+  }
+
+  const Observations& observe() {
+    observations.contract = std::make_shared<ContractState>(contract);
+    return observations;
+  }
+  Checkpoint make_checkpoint(uint64_t count) const { return {count, observations.log.compute_root(count), 1'000}; }
+  std::string find_alarm(Duration time, bool is_contract_current = true) {
+    return detector.find_alarm(observe(), is_contract_current, TimePoint() + time).value_or("none");
+  }
+  std::vector<std::string> list_task_names() {
+    std::vector<std::string> names;
+    std::ranges::transform(list_relay_tasks(observe(), 60s), std::back_inserter(names), &RelayTask::name);
+    return names;
+  }
+
+  storage::TemporaryDirectory directory;
+  Observations observations;
+  ContractState contract = make_contract_state();
+  AlarmDetector detector;
+};
+
+TEST_F(PolicyTest, ItSignsOnlyWhatTheValidatorHasShown) {
+  const auto is_signed = [&](const Statement& statement) { return check_statement(observe(), statement).has_value(); };
+  const Statement checkpoint{StatementKind::checkpoint, 0, 3, make_checkpoint(3).root};
+  const Statement handover{StatementKind::handover, 0, 1, compute_set_hash(make_set(1))};
+  EXPECT_TRUE(is_signed(checkpoint));
+  EXPECT_TRUE(is_signed(handover));
+  EXPECT_FALSE(is_signed({StatementKind::checkpoint, 1, 3, checkpoint.hash}));
+  EXPECT_FALSE(is_signed({StatementKind::checkpoint, 0, 4, checkpoint.hash}));
+  EXPECT_FALSE(is_signed({StatementKind::checkpoint, 0, 5, make_checkpoint(5).root}));
+  EXPECT_FALSE(is_signed({StatementKind::handover, 0, 1, compute_set_hash(make_set(2))}));
+  EXPECT_FALSE(is_signed({StatementKind::handover, 0, (uint64_t{1} << 32) + 1, handover.hash}));
+  EXPECT_FALSE(is_signed({StatementKind::recovery, 0, 1, handover.hash}));
+  EXPECT_FALSE(is_signed({StatementKind::lock}));
+
+  observations.deficit_micro_usd = 1;
+  EXPECT_FALSE(is_signed(checkpoint));
+  observations.alarm = "a theft";
+  EXPECT_FALSE(is_signed(handover));
+  EXPECT_TRUE(is_signed({StatementKind::lock}));
+}
+
+TEST_F(PolicyTest, AContradictionLocksAtOnce) {
+  contract.history.checkpoints = {make_checkpoint(4)};
+  EXPECT_EQ(find_alarm(0s), "none");
+  contract.history.checkpoints.push_back({3, {7}});
+  EXPECT_THAT(find_alarm(0s), HasSubstr("leaf count 3"));
+  contract.history.checkpoints.clear();
+  observations.sets[Epoch(2)] = make_set(2);
+  contract.history.sets[Epoch(2)] = {make_set(3)};
+  EXPECT_THAT(find_alarm(0s), HasSubstr("epoch 2"));
+}
+
+TEST_F(PolicyTest, AValidatorThatLagsGetsAQuarterOfTheDisputePeriod) {
+  contract.history.checkpoints = {make_checkpoint(5)};
+  EXPECT_EQ(find_alarm(0s), "none");
+  detector.reset();
+  EXPECT_EQ(find_alarm(50s), "none");
+  EXPECT_EQ(find_alarm(149s), "none");
+  EXPECT_THAT(find_alarm(150s), HasSubstr("leaf count 5"));
+  observations.withdrawal_count = 5;
+  EXPECT_EQ(find_alarm(151s), "none");
+}
+
+TEST_F(PolicyTest, AnEvmNodeThatLagsRaisesNoAlarm) {
+  observations.deficit_micro_usd = 1;
+  EXPECT_EQ(find_alarm(0s, false), "none");
+  EXPECT_EQ(find_alarm(500s, false), "none");
+  EXPECT_EQ(find_alarm(501s), "none");
+  EXPECT_THAT(find_alarm(601s), HasSubstr("credited more"));
+}
+
+TEST_F(PolicyTest, ItRelaysNoPaymentThatEarnsNothingOrCannotSucceed) {
+  contract.history.checkpoints = {make_checkpoint(4)};
+  contract.history.payments[observations.log.get_leaf(0)] = {test_amount_micro_usd};
+  contract.history.payments[observations.log.get_leaf(1)] = {0, true};
+  EXPECT_THAT(list_task_names(), ElementsAre(HasSubstr("payments from leaf 2")));
+  contract.summary.available_micro_usd = test_amount_micro_usd - 1;
+  EXPECT_THAT(list_task_names(), IsEmpty());
+  contract.summary.hourly_limit_micro_usd = test_amount_micro_usd;
+  EXPECT_THAT(list_task_names(), ElementsAre(HasSubstr("payments from leaf 2")));
+  contract.summary.relay_fee_micro_usd = test_amount_micro_usd;
+  EXPECT_THAT(list_task_names(), IsEmpty());
+}
+
+TEST_F(PolicyTest, CheckpointsKeepTheirIntervalAndOnlyAGenuineSetIsActivated) {
+  contract.history.checkpoints = {{2, make_checkpoint(2).root, 1'341}};
+  contract.history.sets[Epoch(2)] = {make_set(9), 1'000};
+  observations.sets[Epoch(2)] = make_set(2);
+  EXPECT_THAT(list_task_names(), IsEmpty());
+  contract.head.time_s = 1'001;
+  contract.history.sets[Epoch(2)].members = make_set(2);
+  observations.sets[Epoch(5)] = make_set(5);
+  EXPECT_THAT(list_task_names(), ElementsAre("the handover to epoch 5", "the activation of epoch 2",
+                                             "the checkpoint after leaf count 2"));
+}
+
+}  // namespace
+}  // namespace tuvalo::bridge

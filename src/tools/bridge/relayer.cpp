@@ -1,0 +1,119 @@
+#include "bridge/relayer.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <boost/endian/conversion.hpp>
+#include <future>
+
+#include "bridge/validator_client.hpp"
+
+namespace tuvalo::bridge {
+
+using std::chrono::steady_clock;
+
+namespace {
+
+constexpr net::HttpClientOptions peer_options{.timeout = 2s, .max_body_bytes = 1024};
+
+Result<Signatures> fetch_signatures(const std::string& url, const Statement& statement) {
+  net::HttpClient client(url, peer_options);
+  return decode<Signatures>(to_bytes(TUVALO_TRY(get_body(client.post("/v1/raw/signatures", to_text(encode(statement)))))));
+}
+
+// Any of the contract's sets can lock, but only the signing set can sign the rest.
+Result<Bytes> encode_task(const ContractState& contract, const RelayTask& task, const Signatures& signatures) {
+  Result<Bytes> data;
+  for (auto set = contract.history.sets.rbegin(); set != contract.history.sets.rend(); ++set) {
+    data = encode_signed_call(*task.statement, task.next_set, set->second.members, signatures,
+                              contract.summary.lock_stake_bps);
+    if (data || task.statement->kind != StatementKind::lock) break;
+  }
+  return data;
+}
+
+}  // namespace
+
+Result<> Relayer::poll() {
+  std::unique_lock lock(shared_.mutex);
+  const Observations& observations = shared_.observations;
+  const ContractStatePtr contract = observations.contract;
+  if (!contract) return {};
+  const std::tuple inputs(contract, observations.withdrawal_count, observations.sets.size(),
+                          observations.deficit_micro_usd, observations.alarm.has_value());
+  if (std::exchange(task_inputs_, inputs) != inputs)
+    tasks_ = list_relay_tasks(observations, shared_.config.checkpoint_interval);
+  const auto is_checkpoint = [](const RelayTask& task) {
+    return task.statement && task.statement->kind == StatementKind::checkpoint;
+  };
+  if (std::ranges::none_of(tasks_, is_checkpoint)) shared_.checkpoint_call.clear();
+  lock.unlock();
+
+  std::erase_if(progress_, [&](const auto& entry) { return std::ranges::count(tasks_, entry.first, &RelayTask::name) == 0; });
+  for (const RelayTask& task : tasks_) progress_.try_emplace(task.name, steady_clock::now());
+  Result<> outcome;
+  for (const RelayTask& task : tasks_) {
+    const Result<bool> is_pending = run_task(*contract, task);
+    if (is_pending.value_or(false)) break;
+    if (!is_pending && outcome) outcome = make_error("{}: {}", task.name, is_pending.error().message);
+  }
+  return outcome;
+}
+
+Result<bool> Relayer::run_task(const ContractState& contract, const RelayTask& task) {
+  const auto is_kind = [&](StatementKind kind) { return task.statement && task.statement->kind == kind; };
+  const Bytes data = task.statement ? TUVALO_TRY(build_signed_call(contract, task)) : task.call_data;
+  if (is_kind(StatementKind::checkpoint)) {
+    const std::lock_guard lock(shared_.mutex);
+    shared_.checkpoint_call = data;
+  }
+  const bool is_lock = is_kind(StatementKind::lock);
+  const bool has_turn = steady_clock::now() >= progress_.at(task.name).due_time + compute_delay(contract, task);
+  if (!is_lock && !(shared_.config.is_relaying && task.is_rewarded && has_turn)) return false;
+  const std::optional<evm::Word> hash =
+      TUVALO_TRY(sender_.send_call({contract.summary.identity.address, data}, contract.head.number, is_lock));
+  if (hash) spdlog::info("sent {} in transaction {}", task.name, evm::format_data(*hash));
+  return true;
+}
+
+Result<Bytes> Relayer::build_signed_call(const ContractState& contract, const RelayTask& task) {
+  Progress& progress = progress_.at(task.name);
+  const Hash message = compute_message(contract.summary.identity, *task.statement);
+  if (progress.message != message) {
+    progress.signatures = TUVALO_TRY(shared_.sign_statement(*task.statement));
+    progress.message = message;
+  }
+  if (Result<Bytes> data = encode_task(contract, task, progress.signatures)) return data;
+  collect_signatures(*task.statement, message, progress.signatures);
+  const auto is_stranger = [&](const auto& entry) {
+    return std::ranges::none_of(contract.history.sets, [&](const auto& set) {
+      return std::ranges::count(set.second.members, entry.first, &execution::BridgeMember::consensus_key) > 0;
+    });
+  };
+  std::erase_if(progress.signatures, is_stranger);
+  return encode_task(contract, task, progress.signatures);
+}
+
+void Relayer::collect_signatures(const Statement& statement, const Hash& message, Signatures& signatures) {
+  std::vector<std::future<Result<Signatures>>> replies;
+  for (const std::string& url : shared_.list_peer_urls())
+    replies.push_back(std::async(std::launch::async, fetch_signatures, url, statement));
+  for (auto& reply : replies) {
+    for (const auto& [key, signature] : reply.get().value_or(Signatures())) {
+      if (crypto::verify_signature(key, message, signature)) signatures[key] = signature;
+    }
+  }
+}
+
+// A process outside the signing set comes last.
+Duration Relayer::compute_delay(const ContractState& contract, const RelayTask& task) const {
+  const BridgeSet& members = contract.get_signing_set();
+  const uint64_t offset = boost::endian::load_big_u32(crypto::compute_sha256(to_bytes(task.name)).data());
+  size_t rank = 0;
+  for (; rank < members.size(); ++rank) {
+    const protocol::PublicKey& key = members[(offset + rank) % members.size()].consensus_key;
+    if (std::ranges::count(shared_.consensus_keys, key, &crypto::SigningKey::get_public_key) > 0) break;
+  }
+  return static_cast<int64_t>(rank) * shared_.config.relay_delay;
+}
+
+}  // namespace tuvalo::bridge

@@ -1,0 +1,77 @@
+#include "bridge/run.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <condition_variable>
+#include <thread>
+
+#include "bridge/endpoints.hpp"
+#include "bridge/relayer.hpp"
+#include "bridge/watcher.hpp"
+#include "net/system_runtime.hpp"
+
+namespace tuvalo::bridge {
+namespace {
+
+constexpr Duration watch_interval = 100ms;
+constexpr Duration relay_interval = 250ms;
+constexpr size_t max_request_body_bytes = 1024;
+
+std::jthread start_polling(SharedState& shared, std::string activity, Duration interval, std::function<Result<>()> poll) {
+  return std::jthread([&shared, activity = std::move(activity), interval, poll = std::move(poll)](const std::stop_token& stop) {
+    std::mutex mutex;
+    std::unique_lock lock(mutex);
+    for (std::condition_variable_any stopped; !stop.stop_requested();) {
+      shared.report_outcome(activity, poll());
+      stopped.wait_for(lock, stop, interval, [] { return false; });
+    }
+  });
+}
+
+Result<> poll_contract(SharedState& shared, ContractReader& reader) {
+  ContractStatePtr state = TUVALO_TRY(reader.poll_state());
+  if (!state) return make_error("reading the contract's logs");
+  const std::lock_guard lock(shared.mutex);
+  shared.latest_contract = std::move(state);
+  return {};
+}
+
+}  // namespace
+
+Result<> check_files(const Config& config) {
+  TUVALO_TRY(config.get_contract());
+  TUVALO_TRY(read_consensus_keys(config));
+  TUVALO_TRY(evm::AccountKey::read_file(config.evm_key_file));
+  TUVALO_TRY(ValidatorClient::create(config));
+  return {};
+}
+
+Result<> run_bridge(const Config& config) {
+  net::ShutdownSignal shutdown;
+  const evm::Address contract = TUVALO_TRY(config.get_contract());
+  std::vector<crypto::SigningKey> consensus_keys = TUVALO_TRY(read_consensus_keys(config));
+  const evm::AccountKey evm_key = TUVALO_TRY(evm::AccountKey::read_file(config.evm_key_file));
+  WithdrawalLog log = TUVALO_TRY(WithdrawalLog::open(config.data_directory));
+  SharedState shared{.config = config,
+                     .consensus_keys = std::move(consensus_keys),
+                     .evm_key = evm_key,
+                     .observations = {.log = std::move(log)}};
+  evm::RpcClient rpc(config.rpc_url);
+  ContractReader reader(rpc, contract, config.first_block);
+  Watcher watcher(shared, TUVALO_TRY(ValidatorClient::create(config)));
+  Relayer relayer(shared);
+  const auto server = TUVALO_TRY(net::start_http_server(
+      {.address = config.listen, .max_body_bytes = max_request_body_bytes},
+      [&](const net::HttpRequest& request, const auto& responder) { responder->reply(answer_request(shared, request)); }));
+  spdlog::info("bridging the contract {}, with gas from {}", evm::format_data(contract),
+               evm::format_data(evm_key.get_address()));
+
+  const std::array threads{
+      start_polling(shared, "evm", config.poll_interval, [&] { return poll_contract(shared, reader); }),
+      start_polling(shared, "validator", watch_interval, [&] { return watcher.poll(); }),
+      start_polling(shared, "relay", relay_interval, [&] { return relayer.poll(); })};
+  shutdown.wait();
+  return {};
+}
+
+}  // namespace tuvalo::bridge

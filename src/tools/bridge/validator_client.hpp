@@ -1,0 +1,28 @@
+// The requests of a bridge process to its validator's operator listener.
+#pragma once
+
+#include "bridge/config.hpp"
+#include "execution/bridge_ledger.hpp"
+
+namespace tuvalo::bridge {
+
+// Returns the body of a response with status 200, and otherwise an error with the server's cause.
+[[nodiscard]] Result<std::string> get_body(Result<net::HttpResponse> response);
+
+// Not thread-safe.
+class ValidatorClient {
+ public:
+  [[nodiscard]] static Result<ValidatorClient> create(const Config& config);
+
+  [[nodiscard]] Result<execution::BridgeView> fetch_view(const execution::BridgeRequest& request = {});
+  [[nodiscard]] Result<> attest_deposits(std::span<const protocol::Deposit> deposits);
+
+ private:
+  ValidatorClient(const std::string& url, const std::string& token)
+      : client_(url), headers_{{"Authorization", "Bearer " + token}} {}
+
+  net::HttpClient client_;
+  net::HttpFields headers_;
+};
+
+}  // namespace tuvalo::bridge

@@ -1,0 +1,38 @@
+// Compares the contract with the validator's state: attests final deposits, stores withdrawals, reports to the chain,
+// and keeps the Observations and their alarm current.
+#pragma once
+
+#include "bridge/shared_state.hpp"
+#include "bridge/validator_client.hpp"
+
+namespace tuvalo::bridge {
+
+// One thread calls it, which is the only writer of SharedState::observations.
+class Watcher {
+ public:
+  Watcher(SharedState& shared, ValidatorClient validator) : shared_(shared), validator_(std::move(validator)) {}
+
+  [[nodiscard]] Result<> poll();
+
+ private:
+  Result<> compare_chains(const ContractStatePtr& contract, bool is_contract_current);
+  // Returns whether the log now has all withdrawals of `view`.
+  Result<bool> store_withdrawals(const execution::BridgeView& view);
+  Result<> fetch_evicted_withdrawals(const crypto::MerkleAccumulator& evicted);
+  Result<> attest_deposits(const ContractState& contract, size_t first_index, const execution::BridgeView& view);
+  void prepare_report(const ContractState& contract, const execution::BridgeView& view);
+
+  SharedState& shared_;
+  ValidatorClient validator_;
+  AlarmDetector detector_;
+  uint64_t scan_number_ = 0;
+  // Indexes into the contract's deposits.
+  size_t credited_count_ = 0;  // All earlier deposits are final and credited.
+  size_t attested_count_ = 0;
+  std::optional<size_t> last_conflict_index_;
+  TimePoint attestation_repeat_time_;
+  std::optional<Bytes> report_;  // for the next request
+  TimePoint report_repeat_time_;
+};
+
+}  // namespace tuvalo::bridge

@@ -1,0 +1,123 @@
+#include "bridge/watcher.hpp"
+
+#include "api/public_api.hpp"
+#include "bridge/bridge_testing.hpp"
+#include "bridge/endpoints.hpp"
+#include "launch/key_files.hpp"
+
+namespace tuvalo::bridge {
+namespace {
+
+using execution::BridgeLedger;
+using execution::DepositStatus;
+using testing::HasSubstr;
+
+// A process's state and its endpoints, without its threads.
+struct TestProcess {
+  static std::unique_ptr<net::HttpServer> start_server(std::function<net::HttpResponse(const net::HttpRequest&)> answer) {
+    const auto handler = [answer = std::move(answer)](const auto& request, const auto& responder) {
+      responder->reply(answer(request));
+    };
+    return net::start_http_server({.address = {"127.0.0.1", 0}}, handler).value();
+  }
+
+  storage::TemporaryDirectory directory;
+  SharedState shared{.consensus_keys = {crypto::SigningKey::from_seed({1})},
+                     .observations = {.log = WithdrawalLog::open(directory.get_path()).value()}};
+  std::unique_ptr<net::HttpServer> server = start_server(std::bind_front(answer_request, std::ref(shared)));
+};
+
+std::string get_url(const net::HttpServer& server) { return "http://" + net::to_string(server.get_address()); }
+
+// The validator is a mock that serves `view`.
+class WatcherTest : public testing::Test {
+ protected:
+  Result<> poll() {
+    process.shared.latest_contract = std::make_shared<ContractState>(contract);
+    return watcher.poll();
+  }
+
+  net::HttpResponse answer_as_validator(const net::HttpRequest& request) {
+    if (request.path == "/v1/deposits") {
+      attestations.push_back(request.body);
+      return {};
+    }
+    const auto asked = decode<execution::BridgeRequest>(to_bytes(request.body)).value();
+    execution::BridgeView reply = view;
+    if (asked.first_withdrawal_index != view.evicted_withdrawals.get_leaf_count()) reply.withdrawals.clear();
+    for (const protocol::Deposit& deposit : asked.deposits) reply.deposit_statuses.push_back(statuses[deposit.id]);
+    return api::make_binary_response(reply);
+  }
+
+  ValidatorClient create_client() {
+    const Path key_directory = process.directory.get_path() / "keys";
+    EXPECT_TRUE(launch::create_key_directory(key_directory, crypto::get_system_random()));
+    return ValidatorClient::create({.operator_url = get_url(*validator), .key_directory = key_directory}).value();
+  }
+
+  execution::BridgeView view{.is_current = true,
+                             .withdrawal_root = crypto::MerkleAccumulator().get_root(),
+                             .sets = {{Epoch(1), make_set(1)}}};
+  std::map<uint64_t, DepositStatus> statuses;
+  std::vector<std::string> attestations;
+  ContractState contract = make_contract_state();
+  TestProcess process;
+  const Observations& observations = process.shared.observations;
+  std::unique_ptr<net::HttpServer> validator =
+      TestProcess::start_server([this](const auto& request) { return answer_as_validator(request); });
+  Watcher watcher{process.shared, create_client()};
+};
+
+TEST_F(WatcherTest, EvictedWithdrawalsComeFromAPeerThatMatchesTheRoot) {
+  auto withdrawals = make_withdrawals(BridgeLedger::eviction_count + 20);
+  TestProcess honest;
+  EXPECT_TRUE(honest.shared.observations.log.append(withdrawals));
+  view.withdrawal_count = withdrawals.size();
+  view.withdrawal_root = honest.shared.observations.log.get_tree().get_root();
+  view.withdrawals.assign(withdrawals.end() - 10, withdrawals.end());
+  for (size_t index = 0; index + 10 < withdrawals.size(); ++index)
+    view.evicted_withdrawals.append(protocol::compute_hash(withdrawals[index]));
+  TestProcess dishonest;
+  withdrawals[7].destination[31] = 9;
+  EXPECT_TRUE(dishonest.shared.observations.log.append(withdrawals));
+
+  view.reports[0].url = get_url(*dishonest.server);
+  EXPECT_THAT(poll().error().message, HasSubstr("do not extend"));
+  EXPECT_EQ(observations.log.get_count(), 0);
+  view.reports[1].url = get_url(*honest.server);
+  ASSERT_TRUE(poll() && poll());
+  EXPECT_EQ(observations.withdrawal_count, withdrawals.size());
+  EXPECT_EQ(observations.log.get_tree().get_root(), view.withdrawal_root);
+}
+
+TEST_F(WatcherTest, OnlyAFinalDepositIsAttestedAndNoUncreditedOneHidesADeficit) {
+  contract.history.deposits = {{.id = 71, .amount = protocol::Money(5)}, {.id = 72, .amount = protocol::Money(6)}};
+  contract.final_deposit_count = 1;
+  contract.summary.balance_micro_usd = 11;
+  view.inflow_micro_usd = 3;
+  ASSERT_TRUE(poll());
+  EXPECT_THAT(attestations, testing::ElementsAre(testing::AllOf(HasSubstr("\"id\":71"), Not(HasSubstr("\"id\":72")))));
+  EXPECT_EQ(observations.deficit_micro_usd, 3);
+}
+
+TEST_F(WatcherTest, ADepositCreditedWithOtherContentsLocksUntilTheNextRecovery) {
+  contract.history.deposits = {{.id = 71, .amount = protocol::Money(5)}};
+  statuses[71] = DepositStatus::conflicting;
+  ASSERT_TRUE(poll());
+  EXPECT_FALSE(observations.alarm);
+  contract.final_deposit_count = 1;
+  ASSERT_TRUE(poll() && poll());
+  EXPECT_THAT(observations.alarm.value(), HasSubstr("deposit 71"));
+  contract.history.earlier_generations_deposit_count = 1;
+  ASSERT_TRUE(poll());
+  EXPECT_FALSE(observations.alarm);
+}
+
+TEST_F(WatcherTest, AnotherChainsContractIsRefused) {
+  contract.summary.identity.chain_id = {1};
+  EXPECT_THAT(poll().error().message, HasSubstr("the contract is for the chain"));
+  EXPECT_FALSE(process.shared.sign_statement({StatementKind::checkpoint, 0, 0, view.withdrawal_root}));
+}
+
+}  // namespace
+}  // namespace tuvalo::bridge

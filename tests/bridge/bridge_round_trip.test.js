@@ -1,0 +1,74 @@
+// Money enters and leaves a devnet through the contract, as traders and operators move it.
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import { connectTrader, readKeys } from "../../sdk/typescript/test/support.js";
+import { runTuvalo, waitUntil } from "../harness/devnet.js";
+import { fetchJson } from "../harness/observations.js";
+import { usd } from "./bridge_testing.js";
+import { BridgedDevnet, relayFee } from "./devnet_testing.js";
+
+const disputeSeconds = 600;
+const [recipient, secondRecipient] = ["ab", "cd"].map((byte) => `0x${byte.repeat(20)}`);
+
+async function checkDepositsAwaitFinality(bridged, context) {
+  const { client, contract } = bridged;
+  const { account, balance } = await bridged.readTrader(0);
+  const trader = await connectTrader(context, bridged.devnet, await readKeys(bridged.devnet, 0));
+  const latenciesMs = [];
+  await client.setIntervalMining({ interval: 0 });
+  await client.setAutomine(true);
+  for (let count = 1n; count <= 5n; ++count) {
+    await contract.send("deposit", account, 100n * usd);
+    await client.mine({ blocks: 3 });
+    const head = Number(await client.getBlockNumber());
+    await bridged.waitForBridges("it has the head", (status) => status.evm_block === head);
+    assert.equal((await bridged.readTrader(0)).balance, balance + (count - 1n) * 100n * usd);
+
+    const finalityTime = performance.now();
+    await client.mine({ blocks: 1 });
+    await waitUntil("it is credited", async () => (await trader.readAccountSummary()).balance === balance + count * 100n * usd);
+    latenciesMs.push(Math.round(performance.now() - finalityTime));
+  }
+  await client.setAutomine(false);
+  await client.setIntervalMining({ interval: 1 });
+  context.diagnostic(`from finality to the trader's balance: ${latenciesMs.join(", ")} ms`);
+}
+
+async function checkRelayedWithdrawal(bridged) {
+  const id = await bridged.withdraw(0, 250, recipient);
+  await bridged.waitForWithdrawal(id, "in_dispute");
+  assert.equal(await bridged.getTokenBalance(recipient), 0n);
+  await bridged.advanceTime(disputeSeconds);
+  await bridged.waitForWithdrawal(id, "paid");
+  assert.equal(await bridged.getTokenBalance(recipient), 250n * usd - relayFee);
+
+  let totalFee = 0n;
+  for (const { url } of bridged.bridges)
+    totalFee += await bridged.getTokenBalance((await fetchJson(`${url}/v1/status`)).relayer_address);
+  assert.equal(totalFee, relayFee);
+  const status = JSON.parse(await runTuvalo("withdrawal", "status", "--id", id, "--bridge-url", bridged.bridges[0].url));
+  assert.deepEqual([status.state, status.recipient, status.paid_micro_usd], ["paid", recipient, 250e6]);
+}
+
+async function checkRedemptionByTrader(bridged) {
+  for (const { index } of bridged.bridges) await bridged.configureBridge(index, "is_relaying", false);
+  const id = await bridged.withdraw(1, 40, secondRecipient);
+  const options = ["--id", id, "--bridge-url", bridged.bridges[2].url, "--timeout", 120, ...bridged.walletOptions];
+  await Promise.all([
+    runTuvalo("withdrawal", "redeem", ...options),
+    bridged.waitForWithdrawal(id, "in_dispute").then(() => bridged.advanceTime(disputeSeconds)),
+  ]);
+  assert.equal(await bridged.getTokenBalance(secondRecipient), 40n * usd - relayFee);
+}
+
+test("a bridged devnet", async (context) => {
+  const bridged = await BridgedDevnet.start(context, "--dispute-seconds", disputeSeconds, "--handover-seconds", 1_000);
+  await context.test("credits a deposit once it is final", (inner) => checkDepositsAwaitFinality(bridged, inner));
+  await context.test("pays a withdrawal after the dispute period, less the relayer's fee", async () => {
+    const { balance } = await bridged.readTrader(1);
+    await Promise.all([checkRelayedWithdrawal(bridged), bridged.devnet.runCommand("deposit", 30, "--trader", 1)]);
+    await bridged.waitForBalance(1, balance + 30n * usd);
+  });
+  await context.test("lets a trader redeem a withdrawal that nobody relays", () => checkRedemptionByTrader(bridged));
+});

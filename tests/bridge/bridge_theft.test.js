@@ -1,0 +1,99 @@
+// A thief holds a quorum of consensus keys. The bridges lock the contract, and the operators' keys cancel the theft.
+import assert from "node:assert/strict";
+import { readFile } from "node:fs/promises";
+import { join } from "node:path";
+import { test } from "node:test";
+
+import { hexToBytes } from "viem";
+
+import { waitUntil } from "../harness/devnet.js";
+import { callOperator } from "../harness/observations.js";
+import { makeCheckpoint, makeWithdrawal, TestBridge, usd, ValidatorSet } from "./bridge_testing.js";
+import { BridgedDevnet, relayFee } from "./devnet_testing.js";
+
+const disputeSeconds = 20;
+const recipient = `0x${"ab".repeat(20)}`;
+const thiefOptions = { signerIndexes: [0, 1, 2] };
+
+/** Resolves to the contract's first set, with the consensus keys from the validators' files. */
+async function stealKeys(bridged) {
+  const { address, abi } = bridged.contract;
+  const [{ args }] = await bridged.client.getContractEvents({ address, abi, eventName: "HandoverSubmitted", fromBlock: 0n });
+  const readSecret = async ({ index }) => {
+    const text = await readFile(join(bridged.getKeyDirectory(index), "consensus.key"), "utf8");
+    return hexToBytes(`0x${text.trim().slice(-72, -8)}`);
+  };
+  const secrets = { consensus: await Promise.all(bridged.validators.map(readSecret)) };
+  return Object.assign(new ValidatorSet([], "stolen"), { members: args.set, secrets });
+}
+
+function makeThiefClient(bridged) {
+  const evm = { chainId: BigInt(bridged.client.chain.id) };
+  const configuration = { tuvaloChainId: `0x${bridged.chain_id}` };
+  return Object.assign(new TestBridge(), { evm, configuration, contract: bridged.contract, token: bridged.token });
+}
+
+const waitForLock = (bridged, cause) =>
+  bridged.waitForBridges("it has locked", (status) => status.is_locked && cause.test(status.alarm));
+
+async function recover(bridged, name, signerIndexes = [1, 2, 3]) {
+  const limits = ["--hourly-limit", 5_000, "--daily-limit", 50_000];
+  const submit = await bridged.signProposal(name, signerIndexes, "propose-recovery", ...limits);
+  await submit();
+  await bridged.waitForBridges("it is unlocked", (status) => !status.is_locked && status.alarm === null);
+  return submit;
+}
+
+async function checkForgedCheckpoint(bridged, thief, stolenSet) {
+  const forged = makeCheckpoint([0, 1, 2].map((number) => makeWithdrawal(number, 1_000n * usd)));
+  const oldGeneration = { ...thiefOptions, header: { generation: 0n } };
+  await thief.submitCheckpoint(stolenSet, forged, thiefOptions);
+  await waitForLock(bridged, /never made checkpoint/);
+  const id = await bridged.withdraw(0, 50, recipient);
+  await bridged.waitForWithdrawal(id, "locked");
+  await bridged.advanceTime(disputeSeconds);
+  await assert.rejects(thief.pay(forged), /BridgeLocked/);
+
+  await assert.rejects(recover(bridged, "too-few", [0, 1]), /has signatures of 2000000000 micro-USD of stake/);
+  const submitAgain = await recover(bridged, "first-recovery");
+  await assert.rejects(submitAgain(), /the generation is 0, expected 1/);
+  await assert.rejects(thief.pay(forged), /UnknownCheckpoint/);
+  await assert.rejects(thief.submitCheckpoint(stolenSet, forged, oldGeneration), /InvalidSignature/);
+  assert.equal(await bridged.getTokenBalance(forged.withdrawals[0].recipient), 0n);
+
+  await waitUntil("the honest withdrawal is paid", async () => {
+    await bridged.advanceTime(1);
+    return (await bridged.getTokenBalance(recipient)) === 50n * usd - relayFee;
+  });
+}
+
+async function checkForgedHandover(bridged, thief, stolenSet) {
+  await thief.submitHandover(stolenSet, 1_000, new ValidatorSet([1], "thief"), thiefOptions);
+  await waitForLock(bridged, /handover to epoch 1000/);
+  await recover(bridged, "second-recovery");
+  await bridged.waitForBridges("the chain's set signs", (status) => status.signing_epoch === status.chain_set_epoch);
+}
+
+async function checkFalseDeposit(bridged) {
+  const { account } = await bridged.readTrader(1);
+  const deposits = [{ id: 99, target: "account", account, amount: 500_000e6 }];
+  for (const validator of bridged.validators.slice(0, 3))
+    assert.equal((await callOperator(bridged.devnet, validator, "/v1/deposits", { deposits })).status, 200);
+  await waitForLock(bridged, /credited more than the contract received/);
+}
+
+async function checkOperatorLock(bridged) {
+  const submit = await bridged.signProposal("lock", [0, 3], "propose-lock");
+  await submit();
+  assert.equal(await bridged.contract.read("isLocked"), true);
+  await recover(bridged, "third-recovery");
+}
+
+test("stolen consensus keys take nothing", async (context) => {
+  const bridged = await BridgedDevnet.start(context, "--dispute-seconds", disputeSeconds, "--handover-seconds", 3_600);
+  const [thief, stolenSet] = [makeThiefClient(bridged), await stealKeys(bridged)];
+  await context.test("by a checkpoint", () => checkForgedCheckpoint(bridged, thief, stolenSet));
+  await context.test("by a handover", () => checkForgedHandover(bridged, thief, stolenSet));
+  await context.test("while operator keys have locked the contract", () => checkOperatorLock(bridged));
+  await context.test("by a false deposit", () => checkFalseDeposit(bridged));
+});
