@@ -80,6 +80,4 @@ lock (6.0 million gas) and a recovery (4.4 million) by 256 validators at the lar
 - The chain must refuse destinations that the contract cannot pay before the two are connected.
 - The token's issuer can block the contract or pause the token.
 
-## Not built yet
-
-The chain's cumulative tree, the `tuvalo bridge` process and the page. [protocol-version-4-formats.md](protocol-version-4-formats.md) has their formats.
+[bridge-process.md](bridge-process.md) has the chain's side, the process, and the three later changes to the contract.

@@ -109,8 +109,8 @@ Heartbeat       account, height, salt, last_update_height: Height, summary_hash:
 
 `withdrawal_root` is the accumulator over every published withdrawal hash, in order of publication. The state of version 3 has none, so its tree starts
 empty, and earlier withdrawals keep their proof files. A destination whose first 12 bytes are not zero is refused. The contract's statements are signed outside
-consensus, by `tuvalo bridge`, so they are not part of the chain's formats. `DepositAttestation` gains the events `SetActivated` and `Recovered`, from which
-bonds are released.
+consensus, by `tuvalo bridge`, so they are not part of the chain's formats. Bonds are released from a new record, `BridgeReport`, and not from attested
+events as first planned: see [bridge-process.md](bridge-process.md).
 
 ## History segments
 

@@ -34,7 +34,8 @@ class Ledger {
       fetchJson(`${bridged.validators[0].http_url}/v1/staking`),
     );
     const traders = await Promise.all([0, 1].map((index) => bridged.readTrader(index)));
-    const owed = traders[0].balance + traders[1].balance + BigInt(totals.genesis_stake + totals.deposited - totals.withdrawn);
+    const owed =
+      traders[0].balance + traders[1].balance + BigInt(totals.genesis_stake + totals.deposited - totals.withdrawn);
     return (await bridged.getTokenBalance()) - owed;
   }
 
@@ -101,7 +102,12 @@ async function checkReorganizations(bridged, ledger) {
     ),
   );
   await runInOrphanedBlock(bridged, async () => {
-    await client.writeContract({ ...contract, functionName: "deposit", args: [ledger.account, 999n * usd], gas: 200_000n });
+    await client.writeContract({
+      ...contract,
+      functionName: "deposit",
+      args: [ledger.account, 999n * usd],
+      gas: 200_000n,
+    });
     await client.mine({ blocks: 1 });
     assert.equal(await bridged.getTokenBalance(recipient), ledger.receivedAmount);
     assert.equal((await contract.read("getSummary")).depositCount, 1n);
@@ -163,7 +169,10 @@ async function checkSetChange(bridged, ledger) {
   const id = await ledger.withdraw(30);
   await ledger.waitForPayment(id);
   const { epoch } = await fetchJson(`${bridged.validators[0].http_url}/v1/staking`);
-  await waitUntil("an epoch starts", async () => (await fetchJson(`${bridged.validators[0].http_url}/v1/staking`)).epoch > epoch);
+  await waitUntil(
+    "an epoch starts",
+    async () => (await fetchJson(`${bridged.validators[0].http_url}/v1/staking`)).epoch > epoch,
+  );
   assert.equal((await fetchOperator()).unbonding[0].release_height, null);
 
   await bridged.advanceTime(handoverSeconds);

@@ -27,7 +27,10 @@ async function checkDepositsAwaitFinality(bridged, context) {
 
     const finalityTime = performance.now();
     await client.mine({ blocks: 1 });
-    await waitUntil("it is credited", async () => (await trader.readAccountSummary()).balance === balance + count * 100n * usd);
+    await waitUntil(
+      "it is credited",
+      async () => (await trader.readAccountSummary()).balance === balance + count * 100n * usd,
+    );
     latenciesMs.push(Math.round(performance.now() - finalityTime));
   }
   await client.setAutomine(false);
@@ -47,7 +50,9 @@ async function checkRelayedWithdrawal(bridged) {
   for (const { url } of bridged.bridges)
     totalFee += await bridged.getTokenBalance((await fetchJson(`${url}/v1/status`)).relayer_address);
   assert.equal(totalFee, relayFee);
-  const status = JSON.parse(await runTuvalo("withdrawal", "status", "--id", id, "--bridge-url", bridged.bridges[0].url));
+  const status = JSON.parse(
+    await runTuvalo("withdrawal", "status", "--id", id, "--bridge-url", bridged.bridges[0].url),
+  );
   assert.deepEqual([status.state, status.recipient, status.paid_micro_usd], ["paid", recipient, 250e6]);
 }
 

@@ -18,7 +18,12 @@ const thiefOptions = { signerIndexes: [0, 1, 2] };
 /** Resolves to the contract's first set, with the consensus keys from the validators' files. */
 async function stealKeys(bridged) {
   const { address, abi } = bridged.contract;
-  const [{ args }] = await bridged.client.getContractEvents({ address, abi, eventName: "HandoverSubmitted", fromBlock: 0n });
+  const [{ args }] = await bridged.client.getContractEvents({
+    address,
+    abi,
+    eventName: "HandoverSubmitted",
+    fromBlock: 0n,
+  });
   const readSecret = async ({ index }) => {
     const text = await readFile(join(bridged.getKeyDirectory(index), "consensus.key"), "utf8");
     return hexToBytes(`0x${text.trim().slice(-72, -8)}`);

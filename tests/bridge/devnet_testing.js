@@ -21,11 +21,26 @@ const readAbi = async (name) => JSON.parse(await readFile(join(contractsDirector
 export class BridgedDevnet {
   /** It has the fields of devnet.json, which `restart` reads again. */
   static async start(context, ...options) {
-    const devnet = await Devnet.start("--bridge", "--traders", 2, "--markets", 1, "--proof-profile", "none", ...options);
+    const devnet = await Devnet.start(
+      "--bridge",
+      "--traders",
+      2,
+      "--markets",
+      1,
+      "--proof-profile",
+      "none",
+      ...options,
+    );
     context.after(() => devnet.stop());
     const bridged = Object.assign(new BridgedDevnet(), { devnet }, await devnet.readNodes());
     const transport = http(bridged.evm.url, { retryCount: 0, timeout: 120_000 });
-    bridged.client = createTestClient({ chain: foundry, mode: "anvil", transport, cacheTime: 0, account: walletAddress })
+    bridged.client = createTestClient({
+      chain: foundry,
+      mode: "anvil",
+      transport,
+      cacheTime: 0,
+      account: walletAddress,
+    })
       .extend(publicActions)
       .extend(walletActions);
     bridged.contract = new Contract(bridged.client, await readAbi("TuvaloBridge"), bridged.evm.contract);
@@ -67,7 +82,10 @@ export class BridgedDevnet {
   }
 
   waitForBalance(index, expected) {
-    return waitUntil(`trader ${index} has ${expected}`, async () => (await this.readTrader(index)).balance === expected);
+    return waitUntil(
+      `trader ${index} has ${expected}`,
+      async () => (await this.readTrader(index)).balance === expected,
+    );
   }
 
   /** Resolves to the withdrawal's id. */

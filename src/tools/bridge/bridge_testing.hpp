@@ -13,8 +13,9 @@ inline constexpr uint64_t test_amount_micro_usd = 10'000'000;
 inline std::vector<protocol::WithdrawalAuthorization> make_withdrawals(size_t count) {
   std::vector<protocol::WithdrawalAuthorization> withdrawals(count);
   for (size_t index = 0; index < count; ++index) {
-    withdrawals[index] = {crypto::truncate_bytes<sizeof(protocol::WithdrawalId)>(crypto::hash_encoded("test/id", index)),
-                          protocol::Money(test_amount_micro_usd), protocol::make_external_address({1})};
+    withdrawals[index] = {
+        crypto::truncate_bytes<sizeof(protocol::WithdrawalId)>(crypto::hash_encoded("test/id", index)),
+        protocol::Money(test_amount_micro_usd), protocol::make_external_address({1})};
   }
   return withdrawals;
 }

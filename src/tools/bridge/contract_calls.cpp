@@ -80,8 +80,9 @@ Result<Bytes> encode_signed_call(const Statement& statement, const BridgeSet& ne
     return make_error("the {} has signatures of {} micro-USD of stake, expected {}", get_name(statement.kind),
                       signed_stake, required_stake);
   }
-  std::vector<AbiValue> arguments = encode_terms(
-      statement, statement.kind == StatementKind::checkpoint ? encode_fixed_bytes(statement.hash) : encode_set(next_set));
+  std::vector<AbiValue> arguments =
+      encode_terms(statement, statement.kind == StatementKind::checkpoint ? encode_fixed_bytes(statement.hash)
+                                                                          : encode_set(next_set));
   arguments.push_back(encode_set(signers));
   arguments.push_back(encode_array(entries));
   return encode_call(make_function_signature(statement.kind), arguments);
@@ -106,9 +107,9 @@ Bytes encode_deposit_call(const protocol::Deposit& deposit) {
   const AbiValue amount = encode_uint(deposit.amount.value);
   if (deposit.target == protocol::DepositTarget::insurance_fund)
     return encode_call("depositToInsuranceFund(uint64)", {amount});
-  return encode_call(
-      deposit.target == protocol::DepositTarget::account ? "deposit(string,uint64)" : "depositToOperator(string,uint64)",
-      {encode_string(crypto::format_account_id(deposit.account)), amount});
+  return encode_call(deposit.target == protocol::DepositTarget::account ? "deposit(string,uint64)"
+                                                                        : "depositToOperator(string,uint64)",
+                     {encode_string(crypto::format_account_id(deposit.account)), amount});
 }
 
 bool is_redemption_call(ByteView data) {

@@ -63,7 +63,8 @@ Result<> ContractHistory::apply_log(const Log& log) {
   } else if (is_event("TransferFailed(bytes32)")) {
     payments[topic].has_failed_transfer = true;
   } else if (is_event("CheckpointSubmitted(uint64,bytes32,uint64)")) {
-    checkpoints.push_back({TUVALO_TRY(data.read_uint(0)), TUVALO_TRY(data.read_word(1)), TUVALO_TRY(data.read_uint(2))});
+    checkpoints.push_back(
+        {TUVALO_TRY(data.read_uint(0)), TUVALO_TRY(data.read_word(1)), TUVALO_TRY(data.read_uint(2))});
     ++checkpoint_count;
   } else if (is_event("HandoverSubmitted(uint32,(bytes32,bytes32,uint64)[],uint64)")) {
     sets[Epoch(topic_number)] = {TUVALO_TRY(read_set(data, 0)), TUVALO_TRY(data.read_uint(1))};
@@ -142,7 +143,8 @@ Result<ContractStatePtr> ContractReader::poll_state() {
       ++scan_number_;
     }
     return make_error(
-        "the logs from EVM block {} give the counters {}, but the contract has {}: the node omitted logs, or first_block "
+        "the logs from EVM block {} give the counters {}, but the contract has {}: the node omitted logs, or "
+        "first_block "
         "is too high",
         first_block_, list_counters(state.history), state.summary.counters);
   }

@@ -69,19 +69,21 @@ HttpResult describe_withdrawal(const SharedState& shared, std::string_view id_te
   const auto id = parse_fixed_hex<sizeof(protocol::WithdrawalId)>(id_text);
   if (!id) return make_http_error(400, "the withdrawal's id is invalid: " + id.error().message);
   const uint64_t index = observations.log.find_index(*id).value_or(UINT64_MAX);
-  if (index >= observations.withdrawal_count) return make_http_error(404, "no withdrawal with this id is published yet");
+  if (index >= observations.withdrawal_count)
+    return make_http_error(404, "no withdrawal with this id is published yet");
   const protocol::WithdrawalAuthorization& authorization = observations.log.get_authorizations()[index];
   const std::optional<Checkpoint> checkpoint = observations.find_checkpoint(index);
   const auto [state, call_data] = find_next_step(shared, index, checkpoint);
   const Payment payment = observations.contract->history.get_payment(observations.log.get_leaf(index));
-  return make_json_response({{"id", to_hex(*id)},
-                             {"state", state},
-                             {"amount_micro_usd", authorization.amount.value},
-                             {"paid_micro_usd", payment.paid_micro_usd},
-                             {"recipient", evm::format_data(protocol::get_evm_address(authorization.destination))},
-                             {"has_failed_transfer", payment.has_failed_transfer},
-                             {"payout_time_s", checkpoint ? json::value(checkpoint->payout_time_s) : nullptr},
-                             {"call_data", call_data.empty() ? json::value() : json::value(evm::format_data(call_data))}});
+  return make_json_response(
+      {{"id", to_hex(*id)},
+       {"state", state},
+       {"amount_micro_usd", authorization.amount.value},
+       {"paid_micro_usd", payment.paid_micro_usd},
+       {"recipient", evm::format_data(protocol::get_evm_address(authorization.destination))},
+       {"has_failed_transfer", payment.has_failed_transfer},
+       {"payout_time_s", checkpoint ? json::value(checkpoint->payout_time_s) : nullptr},
+       {"call_data", call_data.empty() ? json::value() : json::value(evm::format_data(call_data))}});
 }
 
 HttpResult serve_signatures(SharedState& shared, const std::string& body) {
@@ -103,8 +105,8 @@ HttpResult serve_withdrawals(const Observations& observations, const net::HttpRe
 HttpResult route_request(SharedState& shared, const net::HttpRequest& request) {
   const std::string route = request.method + " " + request.path;
   const bool is_page = route == "GET /v1/raw/withdrawals";
-  const Result<> checked =
-      net::check_parameter_names(request.query, is_page ? std::vector<std::string>{"from"} : std::vector<std::string>());
+  const Result<> checked = net::check_parameter_names(
+      request.query, is_page ? std::vector<std::string>{"from"} : std::vector<std::string>());
   if (!checked) return make_http_error(400, checked.error().message);
   if (route == "POST /v1/raw/signatures") return serve_signatures(shared, request.body);
   const std::lock_guard lock(shared.mutex);

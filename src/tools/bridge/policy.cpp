@@ -71,11 +71,11 @@ void add_checkpoint_task(const Observations& observations, Duration interval, st
   const uint64_t covered_count = last ? last->withdrawal_count : 0;
   if (covered_count >= observations.withdrawal_count) return;
   if (last && last->payout_time_s + interval / 1s > contract.head.time_s + contract.summary.dispute_s) return;
-  RelayTask task{.name = fmt::format("the checkpoint after leaf count {}", covered_count),
-                 .statement = Statement{StatementKind::checkpoint, contract.history.generation,
-                                        observations.withdrawal_count,
-                                        observations.log.compute_root(observations.withdrawal_count)},
-                 .is_rewarded = false};
+  RelayTask task{
+      .name = fmt::format("the checkpoint after leaf count {}", covered_count),
+      .statement = Statement{StatementKind::checkpoint, contract.history.generation, observations.withdrawal_count,
+                             observations.log.compute_root(observations.withdrawal_count)},
+      .is_rewarded = false};
   for (uint64_t index = covered_count; index < observations.withdrawal_count && !task.is_rewarded; ++index)
     task.is_rewarded = is_rewarded(observations, index);
   tasks.push_back(std::move(task));
@@ -101,7 +101,8 @@ std::optional<Checkpoint> Observations::find_checkpoint(uint64_t index) const {
 }
 
 uint64_t Observations::get_unpaid_amount(uint64_t index) const {
-  return log.get_authorizations()[index].amount.value - contract->history.get_payment(log.get_leaf(index)).paid_micro_usd;
+  return log.get_authorizations()[index].amount.value -
+         contract->history.get_payment(log.get_leaf(index)).paid_micro_usd;
 }
 
 Result<> check_statement(const Observations& observations, const Statement& statement) {
@@ -149,7 +150,8 @@ std::optional<std::string> AlarmDetector::find_alarm(const Observations& observa
   for (const std::string& suspicion : suspicions)
     first_times[suspicion] = first_times_.try_emplace(suspicion, now).first->second;
   first_times_ = std::move(first_times);
-  const Duration grace_period = Duration(static_cast<int64_t>(contract.summary.dispute_s) * 1s) / grace_periods_per_dispute;
+  const Duration grace_period =
+      Duration(static_cast<int64_t>(contract.summary.dispute_s) * 1s) / grace_periods_per_dispute;
   for (const auto& [suspicion, first_time] : first_times_) {
     if (now - first_time >= grace_period) return suspicion;
   }

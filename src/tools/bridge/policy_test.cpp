@@ -108,8 +108,8 @@ TEST_F(PolicyTest, CheckpointsKeepTheirIntervalAndOnlyAGenuineSetIsActivated) {
   contract.head.time_s = 1'001;
   contract.history.sets[Epoch(2)].members = make_set(2);
   observations.sets[Epoch(5)] = make_set(5);
-  EXPECT_THAT(list_task_names(), ElementsAre("the handover to epoch 5", "the activation of epoch 2",
-                                             "the checkpoint after leaf count 2"));
+  EXPECT_THAT(list_task_names(),
+              ElementsAre("the handover to epoch 5", "the activation of epoch 2", "the checkpoint after leaf count 2"));
 }
 
 }  // namespace

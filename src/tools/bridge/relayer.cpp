@@ -17,7 +17,8 @@ constexpr net::HttpClientOptions peer_options{.timeout = 2s, .max_body_bytes = 1
 
 Result<Signatures> fetch_signatures(const std::string& url, const Statement& statement) {
   net::HttpClient client(url, peer_options);
-  return decode<Signatures>(to_bytes(TUVALO_TRY(get_body(client.post("/v1/raw/signatures", to_text(encode(statement)))))));
+  return decode<Signatures>(
+      to_bytes(TUVALO_TRY(get_body(client.post("/v1/raw/signatures", to_text(encode(statement)))))));
 }
 
 // Any of the contract's sets can lock, but only the signing set can sign the rest.
@@ -48,7 +49,8 @@ Result<> Relayer::poll() {
   if (std::ranges::none_of(tasks_, is_checkpoint)) shared_.checkpoint_call.clear();
   lock.unlock();
 
-  std::erase_if(progress_, [&](const auto& entry) { return std::ranges::count(tasks_, entry.first, &RelayTask::name) == 0; });
+  std::erase_if(progress_,
+                [&](const auto& entry) { return std::ranges::count(tasks_, entry.first, &RelayTask::name) == 0; });
   for (const RelayTask& task : tasks_) progress_.try_emplace(task.name, steady_clock::now());
   Result<> outcome;
   for (const RelayTask& task : tasks_) {

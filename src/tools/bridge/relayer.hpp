@@ -1,5 +1,6 @@
 // Collects the signatures of due statements from the other bridge processes, and sends transactions. The processes take
-// turns, in an order that each task's name fixes, so that a task usually costs one of them gas. All send a lock at once.
+// turns, in an order that each task's name fixes, so that a task usually costs one of them gas. All send a lock at
+// once.
 #pragma once
 
 #include "bridge/shared_state.hpp"

@@ -17,15 +17,17 @@ constexpr Duration watch_interval = 100ms;
 constexpr Duration relay_interval = 250ms;
 constexpr size_t max_request_body_bytes = 1024;
 
-std::jthread start_polling(SharedState& shared, std::string activity, Duration interval, std::function<Result<>()> poll) {
-  return std::jthread([&shared, activity = std::move(activity), interval, poll = std::move(poll)](const std::stop_token& stop) {
-    std::mutex mutex;
-    std::unique_lock lock(mutex);
-    for (std::condition_variable_any stopped; !stop.stop_requested();) {
-      shared.report_outcome(activity, poll());
-      stopped.wait_for(lock, stop, interval, [] { return false; });
-    }
-  });
+std::jthread start_polling(SharedState& shared, std::string activity, Duration interval,
+                           std::function<Result<>()> poll) {
+  return std::jthread(
+      [&shared, activity = std::move(activity), interval, poll = std::move(poll)](const std::stop_token& stop) {
+        std::mutex mutex;
+        std::unique_lock lock(mutex);
+        for (std::condition_variable_any stopped; !stop.stop_requested();) {
+          shared.report_outcome(activity, poll());
+          stopped.wait_for(lock, stop, interval, [] { return false; });
+        }
+      });
 }
 
 Result<> poll_contract(SharedState& shared, ContractReader& reader) {
@@ -60,9 +62,11 @@ Result<> run_bridge(const Config& config) {
   ContractReader reader(rpc, contract, config.first_block);
   Watcher watcher(shared, TUVALO_TRY(ValidatorClient::create(config)));
   Relayer relayer(shared);
-  const auto server = TUVALO_TRY(net::start_http_server(
-      {.address = config.listen, .max_body_bytes = max_request_body_bytes},
-      [&](const net::HttpRequest& request, const auto& responder) { responder->reply(answer_request(shared, request)); }));
+  const auto server =
+      TUVALO_TRY(net::start_http_server({.address = config.listen, .max_body_bytes = max_request_body_bytes},
+                                        [&](const net::HttpRequest& request, const auto& responder) {
+                                          responder->reply(answer_request(shared, request));
+                                        }));
   spdlog::info("bridging the contract {}, with gas from {}", evm::format_data(contract),
                evm::format_data(evm_key.get_address()));
 

@@ -17,8 +17,8 @@ struct SharedState {
   Observations observations;
   // The first and the latest URL that each validator has reported, so that a stolen key cannot hide a running process.
   std::map<protocol::ValidatorIndex, std::pair<std::string, std::string>> peer_urls;
-  ContractStatePtr latest_contract;  // may be newer than that of `observations`
-  Bytes checkpoint_call;             // the signed checkpoint that is due, if any
+  ContractStatePtr latest_contract;             // may be newer than that of `observations`
+  Bytes checkpoint_call;                        // the signed checkpoint that is due, if any
   std::map<std::string, std::string> problems;  // the last error of each activity that is failing
 
   // These lock `mutex`.

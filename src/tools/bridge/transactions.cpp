@@ -40,7 +40,8 @@ Result<evm::Address> fetch_token(evm::RpcClient& rpc, const evm::Address& contra
 
 Result<evm::Receipt> send_deposit(evm::RpcClient& rpc, evm::TransactionSender& sender, const evm::Address& contract,
                                   const protocol::Deposit& deposit) {
-  if (deposit.amount.value < protocol::micro_usd_per_usd) return make_error("the contract takes no deposit below 1 USD");
+  if (deposit.amount.value < protocol::micro_usd_per_usd)
+    return make_error("the contract takes no deposit below 1 USD");
   const Bytes approval = evm::encode_call("approve(address,uint256)",
                                           {evm::encode_address(contract), evm::encode_uint(deposit.amount.value)});
   TUVALO_TRY(sender.execute_call({TUVALO_TRY(fetch_token(rpc, contract)), approval}));

@@ -27,7 +27,7 @@ namespace tuvalo::bridge {
 // Sends whichever of the checkpoint and the payment nobody else sends, until the withdrawal is paid. A dishonest bridge
 // process can waste the sender's gas or misreport the state, but can move none of its tokens.
 [[nodiscard]] Result<> redeem_withdrawal(const std::string& bridge_url, const protocol::WithdrawalId& id,
-                                         evm::TransactionSender& sender, const evm::Address& contract,
-                                         Duration timeout, std::ostream& progress);
+                                         evm::TransactionSender& sender, const evm::Address& contract, Duration timeout,
+                                         std::ostream& progress);
 
 }  // namespace tuvalo::bridge

@@ -173,7 +173,8 @@ Result<> Watcher::fetch_evicted_withdrawals(const crypto::MerkleAccumulator& evi
 void Watcher::prepare_report(const ContractState& contract, const BridgeView& view) {
   if (!contract.final_governing_set || steady_clock::now() < report_repeat_time_) return;
   const auto& [epoch, set] = *contract.final_governing_set;
-  const protocol::BridgeReport report{view.height, shared_.observations.is_genuine(epoch, set.members) ? epoch : Epoch(),
+  const protocol::BridgeReport report{view.height,
+                                      shared_.observations.is_genuine(epoch, set.members) ? epoch : Epoch(),
                                       view.withdrawal_count, shared_.config.public_url};
   const bool is_known = std::ranges::any_of(view.reports, [&](const auto& entry) {
     const protocol::BridgeReport& known = entry.second;

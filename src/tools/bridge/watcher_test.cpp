@@ -14,7 +14,8 @@ using testing::HasSubstr;
 
 // A process's state and its endpoints, without its threads.
 struct TestProcess {
-  static std::unique_ptr<net::HttpServer> start_server(std::function<net::HttpResponse(const net::HttpRequest&)> answer) {
+  static std::unique_ptr<net::HttpServer> start_server(
+      std::function<net::HttpResponse(const net::HttpRequest&)> answer) {
     const auto handler = [answer = std::move(answer)](const auto& request, const auto& responder) {
       responder->reply(answer(request));
     };
@@ -55,9 +56,8 @@ class WatcherTest : public testing::Test {
     return ValidatorClient::create({.operator_url = get_url(*validator), .key_directory = key_directory}).value();
   }
 
-  execution::BridgeView view{.is_current = true,
-                             .withdrawal_root = crypto::MerkleAccumulator().get_root(),
-                             .sets = {{Epoch(1), make_set(1)}}};
+  execution::BridgeView view{
+      .is_current = true, .withdrawal_root = crypto::MerkleAccumulator().get_root(), .sets = {{Epoch(1), make_set(1)}}};
   std::map<uint64_t, DepositStatus> statuses;
   std::vector<std::string> attestations;
   ContractState contract = make_contract_state();

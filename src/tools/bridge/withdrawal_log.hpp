@@ -1,5 +1,5 @@
-// Every authorization of the chain's withdrawal tree, in one append-only file, with the tree's nodes in memory. The file
-// has no checksum: its user compares the root with the chain's.
+// Every authorization of the chain's withdrawal tree, in one append-only file, with the tree's nodes in memory. The
+// file has no checksum: its user compares the root with the chain's.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>

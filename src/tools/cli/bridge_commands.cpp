@@ -162,7 +162,8 @@ Result<> save_withdrawal_proof(const Path& path, const WithdrawalProof& proof) {
 }
 
 void add_bridge_commands(Command& root) {
-  Command& withdrawal = root.add_command("withdrawal", "Follow or redeem a withdrawal, or prove that a quorum authorized it");
+  Command& withdrawal =
+      root.add_command("withdrawal", "Follow or redeem a withdrawal, or prove that a quorum authorized it");
   add_redemption_commands(withdrawal);
   add_prove_command(withdrawal);
   add_verify_command(withdrawal);

@@ -35,7 +35,9 @@ const WalletOptions& add_wallet_options(Command& command) {
 void set_config_action(Command& command, std::function<Result<>(const bridge::Config&)> action) {
   auto& path = command.create_state<Path>();
   command.add_option("--config", path, "The bridge process's TOML configuration file").require();
-  command.run = [&path, action = std::move(action)]() -> Result<> { return action(TUVALO_TRY(bridge::read_config(path))); };
+  command.run = [&path, action = std::move(action)]() -> Result<> {
+    return action(TUVALO_TRY(bridge::read_config(path)));
+  };
 }
 
 Result<uint64_t> parse_micro_usd(const std::string& text) {
@@ -46,7 +48,8 @@ Result<uint64_t> parse_micro_usd(const std::string& text) {
 
 void add_limit_options(Command& command, bridge::Limits& limits) {
   command.add_option("--hourly-limit", "USD", limits.hourly_micro_usd, parse_micro_usd, "Of all withdrawals").require();
-  command.add_option("--daily-limit", "USD", limits.daily_micro_usd, parse_micro_usd, "At least the hourly limit").require();
+  command.add_option("--daily-limit", "USD", limits.daily_micro_usd, parse_micro_usd, "At least the hourly limit")
+      .require();
 }
 
 Result<> check_limits(const bridge::Limits& limits) {
@@ -55,7 +58,8 @@ Result<> check_limits(const bridge::Limits& limits) {
 }
 
 void print_receipt(const evm::Receipt& receipt) {
-  std::cout << fmt::format("transaction = \"{}\"\nblock = {}\n", evm::format_data(receipt.transaction_hash), receipt.block_number);
+  std::cout << fmt::format("transaction = \"{}\"\nblock = {}\n", evm::format_data(receipt.transaction_hash),
+                           receipt.block_number);
 }
 
 void add_process_command(Command& root) {
@@ -105,18 +109,22 @@ void add_deploy_command(Command& group) {
   command.add_option("--token", "HEX", settings.token, evm::parse_address, "The collateral").require();
   add_limit_options(command, settings.limits);
   command.add_option("--relay-fee", "USD", settings.relay_fee_micro_usd, parse_micro_usd, "Per withdrawal").require();
-  command.add_option("--first-deposit-id", settings.first_deposit_id, "Above every id that the chain has credited").require();
+  command.add_option("--first-deposit-id", settings.first_deposit_id, "Above every id that the chain has credited")
+      .require();
   command.add_option("--dispute-seconds", settings.dispute_s, "From a checkpoint to its first payment");
   command.add_option("--handover-seconds", settings.handover_s, "From a handover until its set can govern");
   command.add_option("--lock-stake-bps", settings.lock_stake_bps, "The share of stake that can lock");
 }
 
 void add_deposit_command(Command& group) {
-  Command& command = group.add_command("deposit", "Approve and deposit tokens; the chain credits them once that is final");
+  Command& command =
+      group.add_command("deposit", "Approve and deposit tokens; the chain credits them once that is final");
   auto& deposit = command.create_state<protocol::Deposit>();
   auto& is_operator = command.create_state<bool>();
   command.add_option("amount", "USD", deposit.amount, parse_positive_usd, "At least 1").require();
-  command.add_option("--account", "ID", deposit.account, crypto::parse_account_id, "As `key show` or `stake id` prints it").require();
+  command
+      .add_option("--account", "ID", deposit.account, crypto::parse_account_id, "As `key show` or `stake id` prints it")
+      .require();
   command.add_option("--operator", is_operator, "Credit the balance from which this operator bonds");
   command.run = [&, &options = add_wallet_options(command)]() -> Result<> {
     if (is_operator) deposit.target = protocol::DepositTarget::operator_balance;
@@ -162,17 +170,20 @@ void add_propose_command(Command& group, bridge::StatementKind kind, std::string
 }
 
 void add_sign_command(Command& group) {
-  Command& command = group.add_command("sign", "Sign a proposal with the operator key, offline, and print what was signed");
+  Command& command =
+      group.add_command("sign", "Sign a proposal with the operator key, offline, and print what was signed");
   auto& proposal_path = command.create_state<Path>();
   auto& key_directory = command.create_state<Path>();
   auto& output_path = command.create_state<Path>();
-  command.add_option("proposal", proposal_path, "The proposal file. Read it first: a recovery hands over all funds").require();
+  command.add_option("proposal", proposal_path, "The proposal file. Read it first: a recovery hands over all funds")
+      .require();
   command.add_option("--keys", key_directory, "The directory with staking.key").require();
   command.add_option("--output", output_path, "The signature file to create").require();
   command.run = [&]() -> Result<> {
     constexpr launch::KeyKind kind = launch::KeyKind::staking;
     const bridge::Proposal proposal = TUVALO_TRY(bridge::read_proposal(proposal_path));
-    const crypto::SigningKey key = TUVALO_TRY(launch::read_signing_key(launch::get_key_path(key_directory, kind), kind));
+    const crypto::SigningKey key =
+        TUVALO_TRY(launch::read_signing_key(launch::get_key_path(key_directory, kind), kind));
     TUVALO_TRY(launch::create_text_file(output_path, bridge::sign_proposal(proposal, key)));
     std::cout << bridge::format_proposal(proposal);
     return {};
@@ -204,7 +215,8 @@ struct WithdrawalOptions {
 const WithdrawalOptions& add_withdrawal_options(Command& command) {
   auto& options = command.create_state<WithdrawalOptions>();
   command.add_option("--id", "HEX", options.id, parse_fixed_hex<sizeof options.id>, "The withdrawal's id").require();
-  command.add_option("--bridge-url", options.bridge_url, "Any validator's bridge process, such as http://HOST:PORT").require();
+  command.add_option("--bridge-url", options.bridge_url, "Any validator's bridge process, such as http://HOST:PORT")
+      .require();
   return options;
 }
 
@@ -225,7 +237,8 @@ void add_redemption_commands(Command& withdrawal_group) {
     evm::RpcClient rpc(wallet.rpc_url);
     TUVALO_TRY(bridge::fetch_token(rpc, wallet.contract));
     evm::TransactionSender sender(rpc, TUVALO_TRY(evm::AccountKey::read_file(wallet.key_file)));
-    return bridge::redeem_withdrawal(options.bridge_url, options.id, sender, wallet.contract, timeout_s * 1s, std::cerr);
+    return bridge::redeem_withdrawal(options.bridge_url, options.id, sender, wallet.contract, timeout_s * 1s,
+                                     std::cerr);
   };
   redeem.add_option("--timeout", timeout_s, "Seconds to wait for the payment");
 }

@@ -33,7 +33,9 @@ struct Deployment {
 Path get_evm_directory(const Devnet& devnet) { return devnet.directory / "evm"; }
 Path get_deployment_path(const Devnet& devnet) { return get_evm_directory(devnet) / "deployment.toml"; }
 Path get_wallet_path(const Devnet& devnet) { return get_evm_directory(devnet) / "wallet.key"; }
-Path get_bridge_directory(const Devnet& devnet, size_t index) { return devnet.directory / fmt::format("bridge-{}", index); }
+Path get_bridge_directory(const Devnet& devnet, size_t index) {
+  return devnet.directory / fmt::format("bridge-{}", index);
+}
 std::string format_url(size_t port) { return fmt::format("http://{}:{}", loopback_host, port); }
 net::Url make_rpc_url(uint16_t port) { return {.address = {loopback_host, port}}; }
 
@@ -51,7 +53,8 @@ void bind_deployment(launch::TomlSchema& schema, Deployment& deployment) {
 
 Result<Deployment> read_deployment(const Devnet& devnet) {
   Deployment deployment;
-  TUVALO_TRY(launch::read_toml_file(get_deployment_path(devnet), [&](auto& schema) { bind_deployment(schema, deployment); }));
+  TUVALO_TRY(
+      launch::read_toml_file(get_deployment_path(devnet), [&](auto& schema) { bind_deployment(schema, deployment); }));
   return deployment;
 }
 
@@ -60,7 +63,8 @@ uint64_t choose_evm_time_s(const Path& state_path) {
   json::error_code error;
   const json::value state = json::parse(launch::read_text_file(state_path).value_or(""), error);
   const json::value* saved = state.find_pointer("/block/timestamp", error);
-  const uint64_t saved_time_s = saved != nullptr && saved->is_string() ? std::strtoull(saved->get_string().c_str(), nullptr, 16) : 0;
+  const uint64_t saved_time_s =
+      saved != nullptr && saved->is_string() ? std::strtoull(saved->get_string().c_str(), nullptr, 16) : 0;
   return std::max(saved_time_s + 1, net::SystemClock().get_wall_time_ms() / 1000);
 }
 
@@ -86,7 +90,8 @@ Result<> start_evm(const Devnet& devnet, uint16_t port) {
 // Fails with the end of the log in `directory` if `check` has not succeeded by the timeout or the process's end.
 Result<> wait_for_process(const Path& directory, const std::function<Result<>()>& check) {
   Result<> result;
-  wait_until(startup_timeout, [&] { return (result = check()) || !find_recorded_process(directory).value_or(std::nullopt); });
+  wait_until(startup_timeout,
+             [&] { return (result = check()) || !find_recorded_process(directory).value_or(std::nullopt); });
   if (result) return {};
   return make_error("{} is not ready: {}; its log ends with: {}", directory.string(), result.error().message,
                     read_last_line(directory / "log"));
@@ -96,11 +101,13 @@ Result<evm::AccountKey> create_funded_key(const Devnet& devnet, evm::RpcClient& 
   const crypto::SecretKey secret(crypto::compute_prf(devnet.seed, path.lexically_relative(devnet.directory).string()));
   evm::AccountKey key = TUVALO_TRY(evm::AccountKey::from_secret(secret));
   TUVALO_TRY(key.create_file(path));
-  TUVALO_TRY(rpc.call_method("anvil_setBalance", {evm::format_data(key.get_address()), evm::format_quantity(gas_balance_wei)}));
+  TUVALO_TRY(rpc.call_method("anvil_setBalance",
+                             {evm::format_data(key.get_address()), evm::format_quantity(gas_balance_wei)}));
   return key;
 }
 
-Result<> mint_tokens(evm::TransactionSender& sender, const evm::Address& token, const evm::Address& recipient, uint64_t amount) {
+Result<> mint_tokens(evm::TransactionSender& sender, const evm::Address& token, const evm::Address& recipient,
+                     uint64_t amount) {
   TUVALO_TRY(sender.execute_call(
       {token, evm::encode_call("mint(address,uint256)", {evm::encode_address(recipient), evm::encode_uint(amount)})}));
   return {};
@@ -126,7 +133,8 @@ bridge::Config make_config(const Devnet& devnet, const Node& validator, const De
 Result<execution::BridgeView> fetch_view(const Devnet& devnet, const execution::BridgeRequest& request) {
   Result<execution::BridgeView> view;
   for (const Node& validator : devnet.get_nodes(Role::validator)) {
-    const bridge::Config config{.operator_url = validator.operator_url, .key_directory = devnet.get_key_directory(validator)};
+    const bridge::Config config{.operator_url = validator.operator_url,
+                                .key_directory = devnet.get_key_directory(validator)};
     view = TUVALO_TRY(bridge::ValidatorClient::create(config)).fetch_view(request);
     if (view && view->is_current) break;
   }
@@ -134,10 +142,12 @@ Result<execution::BridgeView> fetch_view(const Devnet& devnet, const execution::
 }
 
 // The contract gets what the chain has credited so far, and the personal account's balance, which is credited later.
-Result<> deploy_contracts(const Devnet& devnet, const BridgeOptions& options, evm::RpcClient& rpc, Deployment& deployment) {
+Result<> deploy_contracts(const Devnet& devnet, const BridgeOptions& options, evm::RpcClient& rpc,
+                          Deployment& deployment) {
   evm::TransactionSender sender(rpc, TUVALO_TRY(create_funded_key(devnet, rpc, get_wallet_path(devnet))));
   const Path directory = get_contracts_directory();
-  deployment.token = TUVALO_TRY(bridge::deploy_bytecode(sender, directory / "DevnetToken.hex")).contract_address.value();
+  deployment.token =
+      TUVALO_TRY(bridge::deploy_bytecode(sender, directory / "DevnetToken.hex")).contract_address.value();
   const bridge::ContractSettings settings{.token = deployment.token,
                                           .first_deposit_id = first_deposit_id,
                                           .dispute_s = options.dispute_s,
@@ -146,8 +156,8 @@ Result<> deploy_contracts(const Devnet& devnet, const BridgeOptions& options, ev
                                           .limits = {1'000'000 * micro_usd_per_usd, 10'000'000 * micro_usd_per_usd},
                                           .relay_fee_micro_usd = micro_usd_per_usd};
   const execution::BridgeView view = TUVALO_TRY(fetch_view(devnet, {}));
-  deployment.contract =
-      TUVALO_TRY(bridge::deploy_bridge(sender, directory / "TuvaloBridge.hex", view, settings)).contract_address.value();
+  deployment.contract = TUVALO_TRY(bridge::deploy_bridge(sender, directory / "TuvaloBridge.hex", view, settings))
+                            .contract_address.value();
   const uint64_t inflow = TUVALO_TRY(fetch_view(devnet, {})).inflow_micro_usd;
   return mint_tokens(sender, deployment.token, deployment.contract, inflow + devnet.header.initial_balance.value);
 }
@@ -176,7 +186,8 @@ Result<> check_bridge_options(const BridgeOptions& options) {
                       options.dispute_s, options.handover_s);
   }
   const Path directory = get_contracts_directory();
-  if (std::error_code error; exists(directory / "anvil", error) && exists(directory / "TuvaloBridge.hex", error)) return {};
+  if (std::error_code error; exists(directory / "anvil", error) && exists(directory / "TuvaloBridge.hex", error))
+    return {};
   return make_error(
       "{} lacks anvil or TuvaloBridge.hex; run `make contracts`, or set TUVALO_CONTRACTS_DIRECTORY to its output",
       directory.string());
@@ -238,7 +249,8 @@ Result<> start_bridges(const Devnet& devnet, std::optional<uint32_t> validator_i
   if (!validator_index) TUVALO_TRY(start_evm(devnet, TUVALO_TRY(read_deployment(devnet)).port));
   for (const Node& validator : devnet.get_nodes(Role::validator)) {
     const Path directory = get_bridge_directory(devnet, validator.index);
-    if (validator_index.value_or(validator.index) != validator.index || TUVALO_TRY(find_recorded_process(directory))) continue;
+    if (validator_index.value_or(validator.index) != validator.index || TUVALO_TRY(find_recorded_process(directory)))
+      continue;
     TUVALO_TRY(record_process(directory, TUVALO_TRY(start_process({"bridge", "--config", directory / "config.toml"},
                                                                   directory / "log", Lifetime::detached))));
   }
@@ -246,12 +258,14 @@ Result<> start_bridges(const Devnet& devnet, std::optional<uint32_t> validator_i
 }
 
 Result<> stop_bridges(const Devnet& devnet, std::optional<uint32_t> validator_index) {
-  std::vector<Path> directories{validator_index ? get_bridge_directory(devnet, *validator_index) : get_evm_directory(devnet)};
+  std::vector<Path> directories{validator_index ? get_bridge_directory(devnet, *validator_index)
+                                                : get_evm_directory(devnet)};
   for (size_t index = 0; !validator_index && index < devnet.genesis.validators.size(); ++index)
     directories.push_back(get_bridge_directory(devnet, index));
   std::vector<ProcessId> processes;
   for (const Path& directory : directories) {
-    if (const std::optional<ProcessId> process = TUVALO_TRY(find_recorded_process(directory))) processes.push_back(*process);
+    if (const std::optional<ProcessId> process = TUVALO_TRY(find_recorded_process(directory)))
+      processes.push_back(*process);
   }
   return stop_processes(processes);
 }
@@ -285,7 +299,8 @@ Result<> deposit_through_bridge(const Devnet& devnet, const crypto::AccountId& a
   wallet_lock.reset();
 
   bridge::ContractHistory block;
-  for (const evm::Log& log : TUVALO_TRY(rpc.fetch_logs(deployment.contract, receipt.block_number, receipt.block_number)))
+  for (const evm::Log& log :
+       TUVALO_TRY(rpc.fetch_logs(deployment.contract, receipt.block_number, receipt.block_number)))
     TUVALO_TRY(block.apply_log(log));
   const bool is_credited = wait_until(startup_timeout, [&] {
     const auto view = fetch_view(devnet, {.deposits = block.deposits});

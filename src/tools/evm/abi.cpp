@@ -69,7 +69,8 @@ Bytes encode_call(std::string_view signature, const std::vector<AbiValue>& argum
 }
 
 Result<Word> AbiReader::read_word(uint64_t index) const {
-  if (index >= data_.size() / word_bytes) return make_error("{} bytes of ABI data have no word {}", data_.size(), index);
+  if (index >= data_.size() / word_bytes)
+    return make_error("{} bytes of ABI data have no word {}", data_.size(), index);
   Word word{};
   std::ranges::copy(data_.subspan(index * word_bytes, word_bytes), word.begin());
   return word;

@@ -87,8 +87,8 @@ Bytes AccountKey::sign_transaction(const Transaction& transaction) const {
 
   const Word digest = wallet::compute_keccak_256(encode_envelope(fields));
   secp256k1_ecdsa_recoverable_signature signature;
-  TUVALO_ASSERT(secp256k1_ecdsa_sign_recoverable(get_context(), &signature, digest.data(), secret_.bytes.data(), nullptr,
-                                                 nullptr) == 1);
+  TUVALO_ASSERT(secp256k1_ecdsa_sign_recoverable(get_context(), &signature, digest.data(), secret_.bytes.data(),
+                                                 nullptr, nullptr) == 1);
   FixedBytes<64> compact{};
   int y_parity = 0;
   secp256k1_ecdsa_recoverable_signature_serialize_compact(get_context(), compact.data(), &y_parity, &signature);

@@ -20,14 +20,16 @@ TEST(Keccak, PadsAtEachSideOfABlockBoundary) {
       {135, "34367dc248bbd832f4e3e69dfaac2f92638bd0bbd18f2912ba4ef454919cf446"},
       {136, "a6c4d403279fe3e0af03729caada8374b5ca54d8065329a3ebcaeb4b60aa386e"},
       {137, "d869f639c7046b4929fc92a4d988a8b22c55fbadb802c0c66ebcd484f1915f39"}};
-  for (const auto& [size, expected] : digests) EXPECT_EQ(to_hex(wallet::compute_keccak_256(Bytes(size, 'a'))), expected);
+  for (const auto& [size, expected] : digests)
+    EXPECT_EQ(to_hex(wallet::compute_keccak_256(Bytes(size, 'a'))), expected);
 }
 
 TEST(Abi, EncodesNestedDynamicTypes) {
   const AbiValue address = encode_address(repeat_byte<20>(0x22));
   const AbiValue entries = encode_array({encode_tuple({address, encode_array({encode_fixed_bytes(Bytes(16, 0x33))})}),
                                          encode_tuple({address, encode_array({})})});
-  const Bytes data = encode_call("f(uint64,string,(address,bytes16[])[])", {encode_uint(7), encode_string("abc"), entries});
+  const Bytes data =
+      encode_call("f(uint64,string,(address,bytes16[])[])", {encode_uint(7), encode_string("abc"), entries});
   EXPECT_EQ(to_hex(crypto::compute_sha256(data)), "394eb8de3a9ffa556a173bc663a67924f7f683169a1aef95d71bcab9784d0fcf");
 }
 

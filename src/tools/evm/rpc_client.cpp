@@ -41,7 +41,8 @@ Result<Word> read_word(const json::value& value) { return parse_fixed_hex<32>(TU
 std::string format_quantity(uint64_t value) { return fmt::format("{:#x}", value); }
 
 RpcClient::RpcClient(const net::Url& url, Duration timeout)
-    : client_(fmt::format("{}://{}", url.is_https ? "https" : "http", net::to_string(url.address)), {.timeout = timeout}),
+    : client_(fmt::format("{}://{}", url.is_https ? "https" : "http", net::to_string(url.address)),
+              {.timeout = timeout}),
       target_(url.target.empty() ? "/" : url.target) {}
 
 Result<json::value> RpcClient::call_method(std::string_view method, json::array parameters) {
@@ -49,7 +50,8 @@ Result<json::value> RpcClient::call_method(std::string_view method, json::array 
   const Result<net::HttpResponse> response = client_.post(target_, json::serialize(request));
   if (!response) {
     const std::string& cause = response.error().message;
-    return make_error("{} failed: {}", method, target_ == "/" ? cause : boost::replace_all_copy(cause, target_, "/..."));
+    return make_error("{} failed: {}", method,
+                      target_ == "/" ? cause : boost::replace_all_copy(cause, target_, "/..."));
   }
   json::error_code error;
   json::value reply = json::parse(response->body, error);
