@@ -20,5 +20,5 @@ block, which was then lowered to 100,000 because those blocks were the longest.
 | `exchange_bench`, ordinary flow, per action | 724-888 ns | 759-802 ns |
 | `exchange_bench`, one sweep | 6.1-6.7 ms | 5.6-6.5 ms |
 
-**Test.** `Cascade.BlocksGrowLinearlyWhilePricesKeepChanging` checks that four times the accounts take at most four times the blocks. No test asserts on time,
-and the old rules bounded their fills too, so that test would pass on them. The tester's script, which does measure time, fails on 0.5.0 and passes now.
+**Tests.** The `Cascade` tests count the accounts that each block values. From 20,000 to 80,000 bankrupt accounts the total grows from 115,000 to 498,000, and no block values more than 60,099.
+`Cascade.CountFindsX56InVersion3` runs the same count on the old rules: from 203,000 to 2,362,000, with 160,000 in one block. The tester's script, which does measure time, fails on 0.5.0 and passes now.

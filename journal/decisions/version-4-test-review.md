@@ -33,6 +33,9 @@ the other market's winner, so the end of the fund's payments does not explain th
 | `Insurance.Version2StateLoads*`, `Version3TurnsANegativeFundIntoBadDebt`, `ClientOrderIds.UpgradeMarksAnAccountThatHasForgottenIds` | Deleted, although a chain of version 2 still migrates such states | Four `Version2Migration` tests, which pass |
 | `ResultStore.DamageBecomesAGapThatAPutRepairs` | It passed even if opening always forgot the last height | That may happen for 2 of 200 seeds, and does not count as detected damage |
 | `PriceGap.UnpaidProfitCannotPassThroughAnotherMarket` | The half that sells | Restored |
+| `Version1.ExhaustedBudgets` and `Cascade` | Deleted, so nothing reached the old rules' limits on a block's work | `FrozenRules` has both and a gap of 30,000 bankruptcies, on versions 1 to 3. Release 0.5.0 computed the digests |
+| `Insurance.WriteOffsBetweenDeleveragingTrades*` | Their successors had one write-off | `InheritedWriteOffs` has at least four, and expects the exact fund and bad debt |
+| `Property.EngineAgreesWithModel` | While a mark lagged, it compared only a part of a view | It compares the whole view with the model at the reports, also at the end of each block. It reaches no bad debt, since only a migration can cause any |
 
 ## Tests and checkers that remain weaker
 
@@ -40,9 +43,7 @@ the other market's winner, so the end of the fund's payments does not explain th
 |---|---|
 | `tuvalo check` on an upgraded chain | After any trading or price before version 4, every later wrong result or missing update is inconclusive and not a violation |
 | The audit's independence | It now shares types and their encoding with the node, and its model with the exchange's property test. Two independent models became one |
-| The rules of versions 1 to 3 | Their directed and random tests gave way to 790 recorded blocks. Nothing reaches their limits on a block's work, as `Version1.ExhaustedBudgets` did |
-| Write-offs within the fund and the budget | `InheritedBankruptcy` has one write-off. The deleted tests had several, between the trades of one deleveraging |
-| `Property.EngineAgreesWithModel` | While a mark lags, it compares only an account's withdrawable amount, orders, balance, sizes and isolated margins. It no longer reaches bad debt |
+| The rules of versions 1 to 3 | Their directed and random tests gave way to 790 recorded blocks, and the three scenarios of `FrozenRules` |
 | A validator with a retired key, in `key_rotation.test.js` | It requires a degraded status and a peer's log line. The status no longer has to name the validator and the remedy, nor that node to serve state |
 | Quorum during a rotation, in that file and `PeerMeshTest` | The node holds the new key, and rotates once. Before, it held only the old TLS key through several rotations |
 | `ACandidatesKeyCannotBeClaimedFromVersion3` | It runs only on versions 2 and 3. On version 4 only a member's key is claimed |

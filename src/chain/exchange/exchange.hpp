@@ -154,6 +154,9 @@ class Exchange {
   // SHA-256 of the encoding.
   FixedBytes<32> compute_state_hash() const;
 
+  // For tests that count work.
+  const State& get_state() const { return *state_; }
+
  private:
   std::unique_ptr<State> state_;
 };

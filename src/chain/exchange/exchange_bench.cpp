@@ -152,11 +152,11 @@ void measure_cascade(benchmark::State& state) {
     venue.crash();
     double worst_seconds = 0;
     int block_count = 0;
-    for (size_t handled = 0; handled < size_t{CascadeVenue::liquidation_count} * scale; ++block_count) {
+    for (size_t handled = 0; handled < size_t{CascadeVenue<>::liquidation_count} * scale; ++block_count) {
       worst_seconds = std::max(worst_seconds, measure_seconds([&] { venue.exchange.end_block(); }));
       handled += select_events<protocol::LiquidationEvent>(venue.exchange.get_events()).size();
       venue.exchange.begin_block(++venue.height, venue.time_ms += 50);
-      for (MarketId market = 0; market < CascadeVenue::market_count; ++market)
+      for (MarketId market = 0; market < CascadeVenue<>::market_count; ++market)
         TUVALO_ASSERT(venue.exchange.set_oracle_price(market, protocol::Price(900)));
     }
     state.counters["blocks"] = block_count;

@@ -258,7 +258,7 @@ TEST(Cascade, ElevenThousandAccountsAreHandledWorstFirstWithinTenBlocks) {
     ASSERT_EQ(venue.exchange.compute_state_hash(), restored.exchange.compute_state_hash());
     std::ranges::copy(select_events<LiquidationEvent>(venue.block_events), std::back_inserter(liquidations));
   }
-  EXPECT_EQ(liquidations.size(), CascadeVenue::liquidation_count);
+  EXPECT_EQ(liquidations.size(), CascadeVenue<>::liquidation_count);
   // All have the same maintenance margin.
   EXPECT_TRUE(std::ranges::is_sorted(liquidations, {}, &LiquidationEvent::equity));
   for (AccountIndex account = 0; account < venue.exchange.get_account_count(); ++account) {

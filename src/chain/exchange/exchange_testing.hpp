@@ -29,9 +29,10 @@ inline protocol::MarketParameters make_test_market(std::string name = "TESTUSDC"
 }
 
 // An exchange with a block always open, whose setup calls must succeed. Orders go to market 0 unless changed.
-class TestVenue {
+template <class Engine>
+class BasicVenue {
  public:
-  TestVenue() { exchange.begin_block(height, time_ms); }
+  BasicVenue() { exchange.begin_block(height, time_ms); }
 
   protocol::MarketId add_market(const protocol::MarketParameters& parameters, int64_t price) {
     const protocol::MarketId market = exchange.add_market(parameters).value();
@@ -92,7 +93,8 @@ class TestVenue {
   // Ends the block, keeps its events in `block_events`, and begins one `elapsed_ms` later.
   void advance_block(uint64_t elapsed_ms = 50) {
     exchange.end_block();
-    block_events.assign(exchange.get_events().begin(), exchange.get_events().end());
+    block_events.clear();
+    for (const auto& [account, event] : exchange.get_events()) block_events.push_back({account, event});
     exchange.begin_block(++height, time_ms += elapsed_ms);
   }
 
@@ -103,12 +105,14 @@ class TestVenue {
     return 0;
   }
 
-  Exchange exchange;
+  Engine exchange;
   uint64_t height = 1;
   uint64_t time_ms = 0;
   protocol::ClientOrderId last_id = 0;
   std::vector<AccountEvent> block_events;
 };
+
+class TestVenue : public BasicVenue<Exchange> {};
 
 // The events of one type among `events`, optionally of one account only.
 template <class Event>
@@ -123,36 +127,47 @@ std::vector<Event> select_events(std::span<const AccountEvent> events, std::opti
 
 // 40,000 cross-margined accounts with three positions each in 120 markets priced at 1,000. After crash(), exactly
 // 11,000 are under water, most of them beyond what the book and the fund can absorb. `scale` multiplies both counts.
-class CascadeVenue : public TestVenue {
+template <class Venue = TestVenue>
+class CascadeVenue : public Venue {
  public:
   static constexpr uint32_t liquidation_count = 11'000;
   static constexpr protocol::MarketId market_count = 120;
 
   explicit CascadeVenue(uint32_t scale = 1) {
     for (int market = 0; market < market_count; ++market)
-      add_market(make_test_market(fmt::format("M{}", market)), 1'000);
+      this->add_market(make_test_market(fmt::format("M{}", market)), 1'000);
     for (uint32_t pair = 0; pair < 20'000 * scale; ++pair) {
       // A fall to 900 costs each long 3,000 and leaves a maintenance margin of 1,350.
       const int64_t balance = pair < liquidation_count * scale ? 3'000 + pair * 7'919 % 1'350 : 4'350 + pair;
-      const AccountIndex buyer = add_account(to_usd(balance));
-      const AccountIndex seller = add_account(to_usd(4'000 + pair));
-      for (const uint32_t market : {0U, 1 + pair % 9, 10 + pair % 110}) trade(buyer, seller, 10, 1'000, market);
+      const AccountIndex buyer = this->add_account(to_usd(balance));
+      const AccountIndex seller = this->add_account(to_usd(4'000 + pair));
+      for (const uint32_t market : {0U, 1 + pair % 9, 10 + pair % 110}) this->trade(buyer, seller, 10, 1'000, market);
     }
-    maker_ = add_account(to_usd(1'000'000'000));
-    for (int block = 0; block < 20; ++block) advance_block();
+    maker_ = this->add_account(to_usd(1'000'000'000));
+    for (int block = 0; block < 20; ++block) this->advance_block();
   }
 
   // The end of the block starts to move the marks.
   void crash() {
     for (protocol::MarketId market = 0; market < market_count; ++market) {
-      TUVALO_ASSERT(exchange.set_oracle_price(market, protocol::Price(900)));
+      TUVALO_ASSERT(this->exchange.set_oracle_price(market, protocol::Price(900)));
       for (int64_t price = 895; price < 900; ++price)
-        place(maker_, market == 0 ? 10'000 : market < 10 ? 1'200 : 100, price, market);
+        this->place(maker_, market == 0 ? 10'000 : market < 10 ? 1'200 : 100, price, market);
     }
   }
 
  private:
   AccountIndex maker_ = 0;
 };
+
+// `pair_count` longs that a price of 835 or less bankrupts, each against its own short.
+void open_leveraged_pairs(auto& venue, int64_t pair_count) {
+  venue.add_market(make_test_market(), 1'000);
+  for (int64_t pair = 0; pair < pair_count; ++pair) {
+    const AccountIndex buyer = venue.add_account(to_usd(100 + pair % 65));
+    venue.trade(buyer, venue.add_account(to_usd(1'000)), 1, 1'000);
+  }
+  venue.advance_block();
+}
 
 }  // namespace tuvalo::exchange

@@ -351,29 +351,5 @@ TEST_F(PriceGap, AvailableAmountCountsAnAnnouncedPriceWhileTheMarkLags) {
 }
 
 // The number of blocks is a measure of the work, because each block's work is bounded.
-TEST(Cascade, BlocksGrowLinearlyWhilePricesKeepChanging) {
-  const auto count_blocks = [](int64_t pair_count) {
-    TestVenue venue;
-    venue.add_market(make_test_market(), 1'000);
-    for (int64_t pair = 0; pair < pair_count; ++pair) {
-      const AccountIndex buyer = venue.add_account(to_usd(100 + pair % 65));
-      venue.trade(buyer, venue.add_account(to_usd(1'000)), 1, 1'000);
-    }
-    venue.advance_block();
-    int64_t block_count = 0;
-    int64_t closed_count = 0;
-    for (; closed_count < pair_count && block_count < 1'000; ++block_count) {
-      venue.advance_block();
-      venue.set_price(850 - block_count % 2);
-      const std::vector<FillEvent> fills = select_events<FillEvent>(venue.block_events);
-      EXPECT_LE(fills.size(), 2 * liquidation_match_steps_per_block);
-      closed_count += std::ranges::count(fills, FillType::liquidation, &FillEvent::type);
-    }
-    EXPECT_EQ(closed_count, pair_count);
-    return block_count;
-  };
-  EXPECT_LE(count_blocks(80'000), 4 * count_blocks(20'000));
-}
-
 }  // namespace
 }  // namespace tuvalo::exchange

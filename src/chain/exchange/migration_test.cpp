@@ -111,6 +111,48 @@ TEST_F(InheritedBankruptcy, WriteOffStaysWithinTheMarketsBudget) {
   EXPECT_EQ(exchange.get_bad_debt(), to_usd(300));
 }
 
+// A gap in `other_market` bankrupts the long of `market`, and one in `market` bankrupts the shorts that it closes
+// against. So write-offs fall between the trades of one deleveraging.
+class InheritedWriteOffs : public InheritedBankruptcy {
+ public:
+  static constexpr Money budget = to_usd(1'000);
+
+  // Returns the sum of the write-offs.
+  Money close_bankruptcies(Money fund) {
+    MarketParameters parameters = make_test_market();
+    parameters.insurance_budget = budget;
+    EXPECT_TRUE(exchange.update_market(market, parameters));
+    add_to_fund(fund);
+    const AccountIndex buyer = add_account(to_usd(1'000));
+    for (int count = 0; count < 4; ++count) {
+      const AccountIndex seller = add_account(to_usd(200));
+      EXPECT_EQ(apply(seller, SetMarginMode{market, MarginMode::isolated}), "ok");
+      trade(buyer, seller, 10, 100);
+    }
+    trade(buyer, bystander, 60, 100, other_market);
+    migrate_at_marks({160, 20});
+    exchange.update_marks();
+    const std::vector<WriteOffEvent> write_offs = finish_block<WriteOffEvent>();
+    EXPECT_GE(write_offs.size(), 4);
+    for (const FillEvent& fill : select_events<FillEvent>(block_events)) EXPECT_GT(fill.size, Size(0));
+    Money total;
+    for (const WriteOffEvent& write_off : write_offs) total += write_off.amount;
+    return total;
+  }
+};
+
+TEST_F(InheritedWriteOffs, StayWithinTheMarketsBudget) {
+  const Money total = close_bankruptcies(to_usd(5'000));
+  EXPECT_EQ(get_fund(), to_usd(5'000) - budget);
+  EXPECT_EQ(exchange.get_bad_debt(), total - budget);
+}
+
+TEST_F(InheritedWriteOffs, StayWithinTheFund) {
+  const Money total = close_bankruptcies(to_usd(900));
+  EXPECT_EQ(get_fund(), Money(0));
+  EXPECT_EQ(exchange.get_bad_debt(), total - to_usd(900));
+}
+
 // Each test builds a faulty state of protocol version 2 in `old`.
 class Version2Migration : public VenueTest {
  public:

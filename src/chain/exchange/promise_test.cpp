@@ -9,7 +9,7 @@
 #include "exchange/collusion_testing.hpp"
 #include "exchange/exchange_testing.hpp"
 #include "exchange/promise_checker_testing.hpp"
-#include "frozen/exchange/exchange.hpp"
+#include "exchange/frozen_testing.hpp"
 
 namespace tuvalo::exchange::promises {
 namespace {
@@ -178,18 +178,8 @@ TEST(Promises, NoCoalitionGainsFromTheFund) {
   EXPECT_THAT(search_collusions<Exchange>(get_property_seed_count(2'000)), testing::IsEmpty());
 }
 
-// The rules of protocol version 3. They have no views, so reads go through a migrated copy, which has the same marks.
-class Version3Exchange : public frozen::exchange::Exchange {
- public:
-  AccountView get_account_view(AccountIndex account) const { return migrate_copy().get_account_view(account); }
-  Totals compute_totals() const { return migrate_copy().compute_totals(); }
-
- private:
-  tuvalo::exchange::Exchange migrate_copy() const { return decode<tuvalo::exchange::Exchange>(encode(*this)).value(); }
-};
-
 TEST(Promises, SearchFindsX45AndX49InVersion3) {
-  const auto violations = search_collusions<Version3Exchange>(50);
+  const auto violations = search_collusions<FrozenExchange<3>>(50);
   EXPECT_THAT(violations,
               testing::Contains(testing::Key("a coalition gained after the fund paid for a resting order")));
   EXPECT_THAT(violations, testing::Contains(testing::Key("a coalition gained after the fund paid for a deleveraging")));

@@ -44,6 +44,7 @@ class Comparison {
   void update_marks() {
     engine_.update_marks();
     model_.update_marks();
+    are_marks_updated_ = true;
   }
 
   Result<> run_step(int step, std::set<std::string>& coverage) {
@@ -55,13 +56,16 @@ class Comparison {
       const int64_t price = source_.draw_mark(engine_.get_market_status(market).oracle_price.value);
       TUVALO_TRY(compare_results(engine_.set_oracle_price(market, Price(price)), model_.set_oracle_price(market, price),
                                  coverage));
+      are_marks_updated_ = false;
       // Otherwise the mark lags until it moves together with a later one.
       if (source_.draw_chance(70)) update_marks();
     } else if (kind == 20 && source_.draw_chance(30)) {
       const MarketParameters parameters = source_.draw_market(0);
       TUVALO_TRY(engine_.update_market(0, parameters));
       model_.update_market(0, parameters);
+      are_marks_updated_ = false;
     } else if (kind == 21) {
+      are_marks_updated_ = false;
       TUVALO_TRY(change_market_state(step));
     } else {
       const AccountIndex account = source_.draw_account();
@@ -121,6 +125,9 @@ class Comparison {
     engine_.end_block();
     model_.end_block();
     TUVALO_TRY(compare_events(coverage));
+    are_marks_updated_ = true;
+    TUVALO_TRY(compare_accounts());
+    are_marks_updated_ = false;
     // Continuing from a snapshot must change nothing.
     const Bytes bytes = encode(engine_);
     Exchange decoded = TUVALO_TRY(decode<Exchange>(bytes));
@@ -179,6 +186,7 @@ class Comparison {
 
   Result<> compare_accounts() const {
     std::array<int64_t, market_count> net_sizes{};
+    std::optional<reference::Model> model_at_reports;
     for (AccountIndex account = 0; account < account_count; ++account) {
       AccountView view = engine_.get_account_view(account);
       bool has_model_marks = true;
@@ -189,11 +197,17 @@ class Comparison {
         if (holding.size != position.size.value || reference::to_money(holding.margin) != position.isolated_margin)
           return make_error("a position of account {} differs", account);
       }
-      // While a mark lags, the engine's view uses the report, and the model's the mark.
-      const AccountView expected = model_.get_view(account);
-      if (has_model_marks ? view != expected
-                          : view.withdrawable != expected.withdrawable || view.open_orders != expected.open_orders)
-        return make_error("the view of account {} differs", account);
+      // While a mark lags, a view uses the report, but the withdrawable amount still follows the mark.
+      AccountView expected = model_.get_view(account);
+      if (!has_model_marks) {
+        if (!model_at_reports) model_at_reports.emplace(model_.copy_at_reports());
+        // A chain serves no read between a report or a vote and the next update of the marks.
+        AccountView reported = are_marks_updated_ ? model_at_reports->get_view(account) : view;
+        reported.withdrawable = expected.withdrawable;
+        reported.open_orders = expected.open_orders;
+        expected = reported;
+      }
+      if (view != expected) return make_error("the view of account {} differs", account);
       if (model_.has_negative_equity(account)) return make_error("a group of account {} has negative equity", account);
       if (view.balance != reference::to_money(settled_[account]))
         return make_error("the events of account {} do not sum to its balance", account);
@@ -212,6 +226,7 @@ class Comparison {
   Exchange engine_;
   reference::Model model_;
   bool has_tight_limits_;  // Moves and liquidations then take many blocks.
+  bool are_marks_updated_ = false;
   std::array<reference::Integer, account_count> settled_;
   size_t event_count_ = 0;
   uint64_t height_ = 0;

@@ -37,6 +37,8 @@ class Model {
 
   // Without positions.
   protocol::AccountView get_view(AccountIndex account) const;
+  // A copy in which each fresh mark is its report, as reads show it while a mark lags.
+  Model copy_at_reports() const;
   const Holding& get_holding(AccountIndex account, MarketId market) const;
   Integer get_balance(AccountIndex account) const;
   // Whether the rules allow the refusal `client_order_id_too_old`, which the model never returns.

@@ -19,6 +19,15 @@ bool Model::has_negative_equity(AccountIndex account) const {
   return std::ranges::any_of(list_groups(account), [&](Group group) { return get_equity(account, group) < 0; });
 }
 
+Model Model::copy_at_reports() const {
+  Model copy = *this;
+  for (size_t market = 0; market < listings_.size(); ++market) {
+    if (is_fresh(market)) copy.listings_[market].mark = listings_[market].report;
+  }
+  copy.invalidate_valuations();
+  return copy;
+}
+
 AccountView Model::get_view(AccountIndex account) const {
   Integer equity;
   for (const Group group : list_groups(account)) equity += get_equity(account, group);

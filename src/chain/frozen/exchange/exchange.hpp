@@ -119,6 +119,9 @@ class Exchange {
   // Fails `decoder` unless the state is canonical, within limits, and conserves positions and money.
   void decode_from(Decoder& decoder);
 
+  // For tests that count work.
+  const State& get_state() const { return *state_; }
+
  private:
   std::unique_ptr<State> state_;
 };
