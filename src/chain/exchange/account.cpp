@@ -1,6 +1,12 @@
 #include "exchange/account.hpp"
 
 namespace tuvalo::exchange {
+namespace {
+
+// A lambda is inlined, and a pointer to the member is not.
+constexpr auto is_erasable = [](const Position& position) { return position.is_erasable(); };
+
+}  // namespace
 
 void Positions::build_keys() {
   if (positions_.size() <= max_searched_count) {
@@ -13,7 +19,7 @@ void Positions::build_keys() {
 }
 
 void Positions::release_memory() {
-  std::erase_if(positions_, std::mem_fn(&Position::is_erasable));
+  std::erase_if(positions_, is_erasable);
   build_keys();
   if (positions_.capacity() <= 2 * positions_.size() + 2) return;
   positions_.shrink_to_fit();
@@ -22,7 +28,7 @@ void Positions::release_memory() {
 
 Position& Positions::add(MarketId market) {
   // Unused positions go only when the vector is full: a market maker empties and refills its positions all the time.
-  if (positions_.size() == positions_.capacity()) std::erase_if(positions_, std::mem_fn(&Position::is_erasable));
+  if (positions_.size() == positions_.capacity()) std::erase_if(positions_, is_erasable);
   Position& position = *positions_.insert(std::ranges::lower_bound(positions_, market, {}, &Position::market),
                                           Position{.market = market});
   build_keys();

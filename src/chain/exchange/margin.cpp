@@ -56,6 +56,21 @@ bool is_risk_acceptable(const Margins& before, const Margins& after) {
          is_product_at_least(after.equity, before.maintenance, before.equity, after.maintenance);
 }
 
+// An account's first action in a block needs this for each of its positions. Inlining keeps the sums in registers.
+[[gnu::always_inline]] inline void add_cross_share(Margins& margins, const Market& market, const Position& position) {
+  margins.initial += market.compute_initial_margin(position.get_exposure(), position.leverage);
+  if (position.size == 0) return;
+  if (position.is_isolated()) {
+    margins.initial -= market.compute_initial_margin(position.get_lots(), position.leverage);
+    return;
+  }
+  margins.equity += compute_net_profit(market, position);
+  margins.maintenance += market.compute_maintenance_margin(position.get_lots());
+  if (!market.can_hold_equity()) return;
+  margins.held += compute_held_equity(market, position);
+  margins.kept_profit += compute_kept_profit(market, position);
+}
+
 // A group that had spent its kept profit before the pause can still close a position, at a cost of up to the
 // maintenance margin that this releases.
 bool spends_kept_profit(const Margins& before, const Margins& after) {
@@ -87,21 +102,14 @@ Margins compute_position_margins(const Market& market, const Position& position)
 }
 
 Margins compute_cross_share(const Market& market, const Position& position) {
-  const Wide initial = market.compute_initial_margin(position.get_exposure(), position.leverage);
-  if (position.size == 0) return {0, initial, 0};
-  if (position.is_isolated()) {
-    return {0, initial - market.compute_initial_margin(position.get_lots(), position.leverage), 0};
-  }
-  return {compute_unrealized_pnl(market, position) - compute_unsettled_funding(market, position), initial,
-          market.compute_maintenance_margin(position.get_lots()), compute_held_equity(market, position),
-          compute_kept_profit(market, position)};
+  Margins margins;
+  add_cross_share(margins, market, position);
+  return margins;
 }
 
 Margins compute_cross_margins(const State& state, const Account& account) {
   Margins margins{.equity = account.cash};
-  for (const Position& position : account.positions) {
-    margins = margins + compute_cross_share(state.markets[position.market], position);
-  }
+  for (const Position& position : account.positions) add_cross_share(margins, state.markets[position.market], position);
   return margins;
 }
 

@@ -92,6 +92,7 @@ void Market::set_mark(int64_t price) {
   const int64_t first_tier_end = tiers.size() > 1 ? tiers[1].notional_floor : INT64_MAX;
   max_small_lots = std::min(first_tier_end - 1, INT64_MAX / bps_scale) / std::max<int64_t>(lot_value, 1);
   initial_bps_per_lot = lot_value * tiers.front().initial_bps;
+  maintenance_bps_per_lot = lot_value * tiers.front().maintenance_bps;
 }
 
 Wide Market::compute_tiered_initial_margin(int64_t lots, uint16_t leverage) const {

@@ -71,6 +71,7 @@ struct Market {
   // Up to this many lots are in the first tier, and their notional x bps fits in 64 bits.
   int64_t max_small_lots = 0;
   uint64_t initial_bps_per_lot = 0;  // `lot_value` x the first tier's `initial_bps`.
+  uint64_t maintenance_bps_per_lot = 0;
   std::vector<Tier> tiers;
 
   protocol::MarketStatus status;  // Its `oracle_price` is the last report, which `mark` follows.
@@ -129,6 +130,7 @@ struct Market {
   bool is_settled() const { return status.state == protocol::MarketState::settled; }
   // Whether trigger orders fire and funding accrues.
   bool is_active(uint64_t time_ms) const { return is_fresh(time_ms) && !is_settled(); }
+  bool can_hold_equity() const { return holds_notional || announced_price != 0 || mark != get_report(); }
   bool is_moving() const { return move_ticks != 0 || move_funding != 0; }
   // Whether a position here can neither gain nor lose any more.
   bool has_final_mark() const { return is_settled() && mark == get_report() && move_ticks == 0 && due_funding == 0; }
@@ -168,6 +170,8 @@ struct Market {
   }
 
   Wide compute_maintenance_margin(int64_t lots) const {
+    if (lots <= max_small_lots) [[likely]]
+      return (lots * maintenance_bps_per_lot + bps_scale - 1) / bps_scale;
     const Wide notional = multiply(lots, lot_value);
     const Tier& tier = find_tier(notional);
     return divide_up(notional * tier.maintenance_bps - tier.deduction, bps_scale);

@@ -123,7 +123,7 @@ void encode_account(Encoder& encoder, const Account& account) {
   encoder.write(account.cash, account.liquidation_priority, account.is_liquidating, account.used_ids,
                 account.id_run_threshold);
   encoder.write(static_cast<uint16_t>(
-      std::count_if(account.positions.begin(), account.positions.end(), std::mem_fn(&Position::has_encoded_state))));
+      std::ranges::count_if(account.positions, [](const Position& position) { return position.has_encoded_state(); })));
   for (const Position& position : account.positions) {
     if (position.has_encoded_state()) encoder.write(position);
   }
