@@ -160,5 +160,6 @@ struct alignas(64) Account {
     position.isolated_margin = margin;
   }
 };
+static_assert(sizeof(Account) <= 5 * 64, "each action loads its whole account");
 
 }  // namespace tuvalo::exchange

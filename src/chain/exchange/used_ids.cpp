@@ -30,8 +30,18 @@ uint64_t read_varint(Decoder& decoder) {
 
 }  // namespace
 
+UsedIds::UsedIds(const UsedIds& other)
+    : highest_run_(other.highest_run_),
+      lower_(other.lower_ ? std::make_unique<LowerIds>(*other.lower_) : nullptr),
+      recent_period_(other.recent_period_),
+      recent_counts_(other.recent_counts_),
+      insert_count_(other.insert_count_) {}
+
 void UsedIds::push_run(const IdRun& run) {
-  if (highest_run_) lower_runs_.emplace_hint(lower_runs_.end(), highest_run_->last, *highest_run_);
+  if (highest_run_) {
+    auto& lower_runs = get_lower_ids().runs;
+    lower_runs.emplace_hint(lower_runs.end(), highest_run_->last, *highest_run_);
+  }
   highest_run_ = run;
 }
 
@@ -41,18 +51,19 @@ void UsedIds::add_run(protocol::ClientOrderId id) {
     if (highest_run_ && highest_run_->last + 1 == id) return highest_run_->append_run(run);
     return push_run(run);
   }
-  auto next = id == 0 ? lower_runs_.begin() : lower_runs_.lower_bound(id - 1);
-  if (next != lower_runs_.end() && next->first < id) {
+  auto& lower_runs = get_lower_ids().runs;
+  auto next = id == 0 ? lower_runs.begin() : lower_runs.lower_bound(id - 1);
+  if (next != lower_runs.end() && next->first < id) {
     next->second.append_run(run);
     run = next->second;
-    next = lower_runs_.erase(next);
+    next = lower_runs.erase(next);
   }
-  IdRun& next_run = next == lower_runs_.end() ? *highest_run_ : next->second;
+  IdRun& next_run = next == lower_runs.end() ? *highest_run_ : next->second;
   if (next_run.first == id + 1) {
     run.append_run(next_run);
     next_run = run;
   } else {
-    lower_runs_.emplace_hint(next, id, run);
+    lower_runs.emplace_hint(next, id, run);
   }
 }
 
@@ -60,9 +71,9 @@ IdCompaction UsedIds::compact_runs(IdRunLimits limits) {
   IdRuns runs;
   runs.reserve(get_run_count());
   visit_runs([&](const IdRun& run) { runs.push_back(run); });
-  const IdCompaction result = compact_id_runs(runs, series_, limits);
+  const IdCompaction result = compact_id_runs(runs, get_lower_ids().series, limits);
   if (runs.size() == get_run_count()) return result;
-  lower_runs_.clear();
+  lower_->runs.clear();
   highest_run_.reset();
   for (const IdRun& run : runs) push_run(run);
   if (result.has_forgotten && !contains(forgotten_ids_marker)) add_run(forgotten_ids_marker);
@@ -86,8 +97,7 @@ void UsedIds::encode_to(Encoder& encoder) const {
     append_varint(bytes, run.uncertain_count);
   });
   encoder.write_bytes({bytes.data(), bytes.size()});
-  encoder.write(recent_period_, recent_counts_);
-  encoder.write(series_);
+  encoder.write(recent_period_, recent_counts_, lower_ ? lower_->series : std::vector<IdSeries>());
 }
 
 void UsedIds::decode_from(Decoder& decoder) {
@@ -106,10 +116,11 @@ void UsedIds::decode_from(Decoder& decoder) {
     push_run(run);
   }
   decoder.read(recent_period_, recent_counts_);
-  decoder.read(series_);
-  const auto is_invalid = [](const IdSeries& series) { return series.step < 2 || !series.contains(series.last); };
-  if (series_.size() > (highest_run_ ? max_id_series_count : 0) || std::ranges::any_of(series_, is_invalid))
+  auto series = decoder.read<std::vector<IdSeries>>();
+  const auto is_invalid = [](const IdSeries& entry) { return entry.step < 2 || !entry.contains(entry.last); };
+  if (series.size() > (highest_run_ ? max_id_series_count : 0) || std::ranges::any_of(series, is_invalid))
     decoder.fail("an account's id series are invalid");
+  if (!series.empty()) get_lower_ids().series = std::move(series);
 }
 
 }  // namespace tuvalo::exchange

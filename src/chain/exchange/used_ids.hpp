@@ -4,6 +4,8 @@
 
 #include <absl/container/btree_map.h>
 
+#include <memory>
+
 #include "exchange/id_runs.hpp"
 #include "exchange/limits.hpp"
 #include "protocol/trading.hpp"
@@ -14,12 +16,20 @@ enum class IdStatus : uint8_t { unused, used, uncertain };
 
 class UsedIds {
  public:
+  UsedIds() = default;
+  UsedIds(const UsedIds& other);
+  UsedIds(UsedIds&& other) noexcept = default;
+  UsedIds& operator=(const UsedIds& other) { return *this = UsedIds(other); }
+  UsedIds& operator=(UsedIds&& other) noexcept = default;
+  ~UsedIds() = default;
+
   IdStatus get_status(protocol::ClientOrderId id) const {
     if (!highest_run_) return IdStatus::unused;
     const IdRun& run = find_run(id);
     if (id >= run.first && id <= run.last)
       return id - run.first < run.uncertain_count ? IdStatus::uncertain : IdStatus::used;
-    const bool is_in_series = std::ranges::any_of(series_, [&](const IdSeries& series) { return series.contains(id); });
+    const auto has_id = [&](const IdSeries& series) { return series.contains(id); };
+    const bool is_in_series = lower_ && std::ranges::any_of(lower_->series, has_id);
     return is_in_series ? IdStatus::uncertain : IdStatus::unused;
   }
   bool contains(protocol::ClientOrderId id) const { return get_status(id) != IdStatus::unused; }
@@ -30,7 +40,7 @@ class UsedIds {
     highest_run_->last = id;
     highest_run_->last_insert = insert_count_;
   }
-  size_t get_run_count() const { return lower_runs_.size() + (highest_run_ ? 1 : 0); }
+  size_t get_run_count() const { return (lower_ ? lower_->runs.size() : 0) + (highest_run_ ? 1 : 0); }
   IdCompaction compact_runs(IdRunLimits limits);
   void count_insert(uint64_t period, size_t max_count) {
     const auto distance = static_cast<uint16_t>(period - std::exchange(recent_period_, static_cast<uint16_t>(period)));
@@ -51,15 +61,28 @@ class UsedIds {
   void decode_from(Decoder& decoder);
 
  private:
+  // An account that counts up has none of this.
+  struct LowerIds {
+    absl::btree_map<protocol::ClientOrderId, IdRun> runs;  // By `last`.
+    std::vector<IdSeries> series;
+  };
+
+  LowerIds& get_lower_ids() {
+    if (!lower_) lower_ = std::make_unique<LowerIds>();
+    return *lower_;
+  }
+
   // Returns the first run that ends at or after `id`, or else the highest. Requires at least one run.
   const IdRun& find_run(protocol::ClientOrderId id) const {
-    if (id >= highest_run_->first) return *highest_run_;
-    const auto entry = lower_runs_.lower_bound(id);
-    return entry == lower_runs_.end() ? *highest_run_ : entry->second;
+    if (id >= highest_run_->first || !lower_) return *highest_run_;
+    const auto entry = lower_->runs.lower_bound(id);
+    return entry == lower_->runs.end() ? *highest_run_ : entry->second;
   }
 
   void visit_runs(auto&& visit) const {
-    for (const auto& [last, run] : lower_runs_) visit(run);
+    if (lower_) {
+ for (const auto& [last, run] : lower_->runs) visit(run);
+}
     if (highest_run_) visit(*highest_run_);
   }
 
@@ -68,11 +91,10 @@ class UsedIds {
   void add_run(protocol::ClientOrderId id);
 
   std::optional<IdRun> highest_run_;                            // Inline, because ascending ids read no other.
-  absl::btree_map<protocol::ClientOrderId, IdRun> lower_runs_;  // By `last`.
+  std::unique_ptr<LowerIds> lower_;
   uint16_t recent_period_ = 0;
   std::array<uint16_t, 2> recent_counts_{};  // Of `recent_period_`, then the previous period.
   uint64_t insert_count_ = 0;
-  std::vector<IdSeries> series_;  // Empty without a run.
 };
 
 }  // namespace tuvalo::exchange
