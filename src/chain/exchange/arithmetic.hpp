@@ -21,7 +21,8 @@ constexpr Wide multiply(int64_t left, int64_t right) { return Wide{left} * right
 constexpr Wide divide_down(Wide dividend, Wide divisor) {
   // A 128-bit division is a library call, while a 64-bit division by a constant is a multiplication.
   if (((dividend | divisor) >> 64) == 0) return static_cast<uint64_t>(dividend) / static_cast<uint64_t>(divisor);
-  if (((~dividend | divisor) >> 64) == 0) return ~Wide{static_cast<uint64_t>(~dividend) / static_cast<uint64_t>(divisor)};
+  if (((~dividend | divisor) >> 64) == 0)
+    return ~Wide{static_cast<uint64_t>(~dividend) / static_cast<uint64_t>(divisor)};
   return (dividend < 0 ? dividend - divisor + 1 : dividend) / divisor;
 }
 

@@ -36,8 +36,8 @@ CascadeWork measure_cascade(int64_t pair_count) {
     venue.advance_block();
     venue.set_price(850 - work.block_count % 2);
     const auto valuations = list_valuations(venue.exchange.get_state());
-    const int64_t count = std::transform_reduce(valuations.begin(), valuations.end(), old_valuations.begin(), int64_t{0},
-                                                std::plus(), std::not_equal_to());
+    const int64_t count = std::transform_reduce(valuations.begin(), valuations.end(), old_valuations.begin(),
+                                                int64_t{0}, std::plus(), std::not_equal_to());
     work.valuation_count += count;
     work.max_block_valuation_count = std::max(work.max_block_valuation_count, count);
     const std::vector<FillEvent> fills = select_events<FillEvent>(venue.block_events);

@@ -265,6 +265,42 @@ void measure_cancel_all(benchmark::State& state) {
 }
 BENCHMARK(measure_cancel_all)->Iterations(3)->UseManualTime()->Unit(benchmark::kMillisecond);
 
+// `accounts` makers cancel 4M orders in one block. Then a taker skips half of them. The other half share prices with
+// open orders.
+void measure_cancelled_prefix(benchmark::State& state) {
+  constexpr int64_t mark = 500'000;
+  const auto account_count = static_cast<AccountIndex>(state.range(0));
+  TestVenue venue;
+  venue.add_market(make_test_market(), mark);
+  for (AccountIndex account = 0; account < account_count; ++account)
+    venue.add_account(to_usd(1'000'000'000'000 / account_count));
+  const AccountIndex maker = venue.add_account(to_usd(10'000'000'000));
+  std::mt19937_64 random(1);
+  for (uint32_t index = 0; index < 4'000'000; ++index) {
+    protocol::PlaceOrder order = venue.make_order(-1, mark + static_cast<int64_t>(random() % 50'000));
+    order.client_order_id = index / account_count;
+    TUVALO_ASSERT(venue.exchange.apply(index % account_count, order));
+    if (index % 4'096 == 0) venue.advance_block(0);
+  }
+  for (int64_t price = mark + 25'000; price < mark + 50'000; ++price) venue.place(maker, -1, price);
+  const AccountIndex taker = venue.add_account(to_usd(1'000'000'000));
+  venue.advance_block(0);
+  while (state.KeepRunning()) {
+    state.counters["cancel_ms"] = 1e3 * measure_seconds([&] {
+                                    for (AccountIndex account = 0; account < account_count; ++account)
+                                      TUVALO_ASSERT(venue.exchange.apply(account, protocol::CancelAll{}));
+                                  });
+    state.SetIterationTime(measure_seconds([&] { venue.place(taker, 1, mark + 50'000); }));
+  }
+}
+BENCHMARK(measure_cancelled_prefix)
+    ->ArgName("accounts")
+    ->Arg(40)
+    ->Arg(40'000)
+    ->Iterations(1)
+    ->UseManualTime()
+    ->Unit(benchmark::kMillisecond);
+
 // 40,000 accounts cancel their 25 orders each, 3,000 accounts per block.
 void measure_mass_cancel(benchmark::State& state) {
   constexpr AccountIndex account_count = 40'000;

@@ -81,7 +81,8 @@ std::string record_exhausted_budgets() {
   }
   for (int block = 0; block < 8; ++block) {
     for (const MarketId market : {0, 1}) venue.set_price(10'300, market);
-    for (int count = 0; count < (block == 0 ? 3 : 1); ++count) apply_action(taker, venue.make_fill_or_kill(60'001, 10'100));
+    for (int count = 0; count < (block == 0 ? 3 : 1); ++count)
+      apply_action(taker, venue.make_fill_or_kill(60'001, 10'100));
     apply_action(taker, venue.make_fill_or_kill(50, 10'100));
     venue.place(taker, 200, 10'100, 1);
     apply_action(1 + block, CancelAll{});

@@ -14,7 +14,9 @@ class FrozenExchange : public frozen::exchange::Exchange {
   void update_marks() {}
 
   // These rules have no views, so reads go through a migrated copy, which has the same marks.
-  protocol::AccountView get_account_view(AccountIndex account) const { return migrate_copy().get_account_view(account); }
+  protocol::AccountView get_account_view(AccountIndex account) const {
+    return migrate_copy().get_account_view(account);
+  }
   Totals compute_totals() const { return migrate_copy().compute_totals(); }
 
  private:

@@ -16,6 +16,7 @@ inline Wide compute_exact_funding(const Market& market, const Position& position
 }
 
 inline Wide compute_unsettled_funding(const Market& market, const Position& position) {
+  if (market.funding_index == position.funding_index) return 0;
   return divide_up(compute_exact_funding(market, position), ppb_scale);
 }
 

@@ -10,7 +10,9 @@ namespace {
 
 // Rounded toward the start of the move.
 int64_t compute_moved_ticks(const Market& market, int64_t step, int64_t step_count) {
-  return step == 0 ? 0 : static_cast<int64_t>(multiply(market.move_ticks, step) / step_count);
+  if (step == 0) return 0;
+  const auto ticks = static_cast<int64_t>(divide_down(multiply(std::abs(market.move_ticks), step), step_count));
+  return market.move_ticks < 0 ? -ticks : ticks;
 }
 
 // The equity of one margin group along the current move.
@@ -21,10 +23,13 @@ class EquityPath {
   void add_position(const Position& position) {
     const Market& market = state_.markets[position.market];
     const Wide tick_value = multiply(position.size, market.parameters.tick_lot_value);
-    const Wide funding = compute_exact_funding(market, position) + position.size * market.move_funding;
-    start_equity_ += compute_unrealized_pnl(market, position) - divide_up(funding, ppb_scale) -
-                     tick_value * compute_moved_ticks(market, move_.step, move_.step_count);
-    equity_ += compute_net_profit(market, position);
+    const Wide profit = compute_net_profit(market, position);
+    equity_ += profit;
+    start_equity_ += profit - tick_value * compute_moved_ticks(market, move_.step, move_.step_count);
+    if (market.move_funding != 0) {
+      const Wide funding = compute_exact_funding(market, position) + position.size * market.move_funding;
+      start_equity_ -= divide_up(funding, ppb_scale) - compute_unsettled_funding(market, position);
+    }
     kept_profit_ += compute_kept_profit(market, position);
     const Wide change = tick_value * market.move_ticks;
     (change < 0 ? loss_ : gain_) += change < 0 ? -change : change;

@@ -8,8 +8,8 @@
 
 #include "exchange/collusion_testing.hpp"
 #include "exchange/exchange_testing.hpp"
-#include "exchange/promise_checker_testing.hpp"
 #include "exchange/frozen_testing.hpp"
+#include "exchange/promise_checker_testing.hpp"
 
 namespace tuvalo::exchange::promises {
 namespace {

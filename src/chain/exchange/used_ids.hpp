@@ -81,8 +81,8 @@ class UsedIds {
 
   void visit_runs(auto&& visit) const {
     if (lower_) {
- for (const auto& [last, run] : lower_->runs) visit(run);
-}
+      for (const auto& [last, run] : lower_->runs) visit(run);
+    }
     if (highest_run_) visit(*highest_run_);
   }
 
@@ -90,7 +90,7 @@ class UsedIds {
   void push_run(const IdRun& run);
   void add_run(protocol::ClientOrderId id);
 
-  std::optional<IdRun> highest_run_;                            // Inline, because ascending ids read no other.
+  std::optional<IdRun> highest_run_;  // Inline, because ascending ids read no other.
   std::unique_ptr<LowerIds> lower_;
   uint16_t recent_period_ = 0;
   std::array<uint16_t, 2> recent_counts_{};  // Of `recent_period_`, then the previous period.
