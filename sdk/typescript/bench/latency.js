@@ -1,5 +1,5 @@
 // Measures the SDK on a new devnet, for single orders and for bursts, and prints one JSON line for each measurement.
-// Usage: node sdk/typescript/bench/latency.js [--paths light,direct] [--threads 0,4] [--burst 10000] [--repeats 3]
+// Usage: node sdk/typescript/bench/latency.js [--paths light,direct] [--burst 10000] [--repeats 3]
 //        [--validators 4]
 import { monitorEventLoopDelay } from "node:perf_hooks";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -11,7 +11,6 @@ import { allocateClientOrderId, connectTrader, makeOrder, readKeys, timeoutMs } 
 const { values: options } = parseArgs({
   options: {
     paths: { type: "string", default: "light,direct" },
-    threads: { type: "string", default: "0,4" },
     burst: { type: "string", default: "10000" },
     repeats: { type: "string", default: "3" },
     validators: { type: "string", default: "4" },
@@ -80,14 +79,9 @@ async function measureTrader(trader, label) {
 const size = ["--validators", options.validators, "--observers", 0, "--traders", 1, "--markets", 1];
 const devnet = await Devnet.start(...size, "--proof-profile", "none");
 try {
-  for (const signingThreadCount of options.threads.split(",").map(Number)) {
-    for (const promisePath of options.paths.split(",")) {
-      const trader = await connectTrader({ after() {} }, devnet, await readKeys(devnet, 0), {
-        signingThreadCount,
-        promisePath,
-      });
-      await measureTrader(trader, { path: promisePath, threads: signingThreadCount }).finally(() => trader.close());
-    }
+  for (const promisePath of options.paths.split(",")) {
+    const trader = await connectTrader({ after() {} }, devnet, await readKeys(devnet, 0), { promisePath });
+    await measureTrader(trader, { path: promisePath }).finally(() => trader.close());
   }
 } finally {
   await devnet.stop();

@@ -24,6 +24,28 @@ function markNotSent(submissions: readonly Submission[], reason: string): void {
   for (const { orders } of submissions) for (const order of orders) order.setFinal({ state: "not_sent", reason });
 }
 
+/**
+ * Returns `submissions` with the named cancels first, so that separating them from alternating orders takes two bundles.
+ * The chain keeps no such cancel behind other actions either. It stays behind an action that names its order.
+ */
+function moveCancelsFirst(submissions: readonly Submission[]): readonly Submission[] {
+  if (submissions.some(({ batch, requiresPredecessor }) => requiresPredecessor || batch.kind === "registration"))
+    return submissions;
+  const namedIds = new Set<bigint | undefined>();
+  const cancels: Submission[] = [];
+  const others: Submission[] = [];
+  for (const submission of submissions) {
+    const { actions } = submission.batch;
+    // The last one stays last, because the next submission may require it.
+    const isMoved =
+      submission !== submissions.at(-1) &&
+      actions.every(({ isNamedCancel, clientOrderId }) => isNamedCancel && !namedIds.has(clientOrderId));
+    (isMoved ? cancels : others).push(submission);
+    if (!isMoved) for (const { clientOrderId } of actions) namedIds.add(clientOrderId);
+  }
+  return [...cancels, ...others];
+}
+
 export class BundleQueue {
   /** The number of queued actions. */
   length = 0;
@@ -90,6 +112,8 @@ export class BundleQueue {
       this.timer = setTimeout(() => this.scheduleSigning(), Math.ceil(delayMs));
       return;
     }
+    if (nowMs < this.separateCancelsUntilMs)
+      this.submissions.unshift(...moveCancelsFirst(this.submissions.splice(0, maxPacketSlotCount)));
     const bundles: SentBundle[] = [];
     let slotCount = 0;
     while (

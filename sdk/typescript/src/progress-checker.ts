@@ -11,8 +11,8 @@ const firstIntervalMs = 50;
 const maxIntervalMs = 500;
 /** Each needs a connection. */
 const maxAskedCount = 3;
-/** A result reaches the validators at different times, so a lead of one block shows nothing. */
-const minLeadBlocks = 2n;
+/** A result reaches the validators at different times, so a shorter lead shows nothing. */
+const minLeadBlocks = 3n;
 
 export class ProgressChecker {
   private nextCheckTimeMs = 0;

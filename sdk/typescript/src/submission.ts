@@ -15,6 +15,8 @@ export interface EncodedAction {
   readonly slots: Uint8Array;
   /** A `cancelOrder` executes on arrival, whatever its sequence. */
   readonly isNamedCancel: boolean;
+  /** Of the order that it places, changes or cancels. */
+  readonly clientOrderId: bigint | undefined;
 }
 
 export interface EncodedBatch {
@@ -70,8 +72,9 @@ function lowersRisk(operation: Operation): boolean {
 }
 
 function encodeAction(action: Action): EncodedAction {
-  const isNamedCancel = action.kind === "trading" && action.action.kind === "cancelOrder";
-  return { slots: packAction(encodeExactly(Action, action)), isNamedCancel };
+  const slots = packAction(encodeExactly(Action, action));
+  const named = action.kind === "trading" && "clientOrderId" in action.action ? action.action : undefined;
+  return { slots, isNamedCancel: named?.kind === "cancelOrder", clientOrderId: named?.clientOrderId };
 }
 
 function encodeOperation(operation: Operation): EncodedAction {

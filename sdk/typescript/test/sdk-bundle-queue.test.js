@@ -102,6 +102,19 @@ test("after an overload cancels have their own bundles, and after a quota refusa
   assert.deepEqual(await takePackets(), [[9]]);
 });
 
+test("in an overload a cancel passes queued actions, unless one names its order or requires its predecessor", async () => {
+  const { addEach, queue, takePackets } = createQueue();
+  queue.onRefusal("overloaded");
+  const otherCancel = { ...cancel, clientOrderId: 2n };
+  const alternating = [quote, otherCancel, quote, otherCancel, quote, otherCancel];
+  addEach(alternating);
+  assert.deepEqual(await takePackets(), [[2, 3, 1]]);
+  addEach([quote, cancel, quote, quote]);
+  assert.deepEqual(await takePackets(), [[1, 1, 2]]);
+  addEach(alternating, { requiresPredecessor: true });
+  assert.deepEqual((await takePackets()).flat(), Array(6).fill(1));
+});
+
 test("a batch that cannot be signed in time ends whole as not_sent", async () => {
   const harness = createQueue();
   harness.nextPacketTimeMs = Infinity;
