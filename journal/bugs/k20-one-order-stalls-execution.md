@@ -23,5 +23,20 @@ So the meter turns one late block into seconds in which stops and closing orders
 
 A book that merges one sorted queue per account would drop an account's orders as a whole. That replaces the matching structure and adds a logarithmic step to every order, and was not built.
 
+More designs were weighed for version 4, by reasoning. None was built.
+
+| Design | Why not |
+|---|---|
+| A meter whose takers wait and retry, as while a mark lags | A move of the marks must then wait too, or deleverage instead of using the book. A trader could choose when that happens |
+| Suspend a market while it has many cancelled orders, by their count | An ordinary mass disconnect would suspend every market, although takers skip almost none of its orders |
+| Detach the orders in the cancel-all itself | It moves the stall to 40 actions of one block |
+| Own queues only for large accounts | 40,000 accounts with 100 orders each cause the longer stall |
+| Keep the best 1,024 orders of each side in today's book, and deeper ones in one sorted queue per account | It bounds the skips and leaves ordinary orders as fast, so it is the one to try. It needs a sequence number in each order, which has no spare byte |
+
+A cancel-all also visits each of its account's markets. So 4 million orders in as many positions cost one block 4 million steps with any book.
+
+The scan that detaches all cancelled orders now looks each one up in a set of the cancelled lists, and not in its account. In `measure_cancelled_prefix`, on a loaded machine,
+a taker behind 4 million orders of 40,000 accounts takes 224 to 262 ms instead of 445. With 40 accounts it takes about 130 ms either way.
+
 Each order is skipped once, and beyond an account's first 16 needs 1 USD of collateral.
 `BulkCancel.KnownIssueK20TakerSkipsAnyNumberOfCancelledOrders` is expected to fail.

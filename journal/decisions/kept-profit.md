@@ -30,6 +30,7 @@ liquidation price that is shown. The fund still pays nothing. A stale mark witho
 ## Cost
 
 - An account whose hedge has gained more than its whole equity in two days loses the other leg at the next loss in a pause. It closes at the mark or better and keeps its equity.
+  The book seldom pays that, so the other side of that leg is usually deleveraged at the mark.
 - A pause visits each holder of its market once, as a change of tiers does.
 
 ## What remains

@@ -1,5 +1,7 @@
 #include "exchange/bulk_cancel.hpp"
 
+#include <boost/unordered/unordered_flat_set.hpp>
+
 #include "exchange/open_orders.hpp"
 #include "exchange/prefetch.hpp"
 
@@ -140,6 +142,22 @@ int64_t remove_account_orders(State& state, AccountIndex account, CancelledLists
   return count + std::ssize(ids);
 }
 
+// is_cancelled() takes two cache misses for each order. A set of the cancelled lists is far smaller than the accounts.
+void detach_all_cancelled_orders(State& state) {
+  const auto get_list_key = [](const Order& order) {
+    return std::pair(uint64_t{order.account} << 32 | order.market, order.generation << 1 | (order.reduce_only ? 1 : 0));
+  };
+  boost::unordered_flat_set<std::pair<uint64_t, int>> list_keys;
+  for (const auto& [account, lists] : state.cancelled_orders) {
+    for (const CancelledList& list : lists) {
+      // A list from a snapshot is detached, and its generation may be that of an open one.
+      const Order& order = state.books[list.orders.first];
+      if (is_of_old_generation(state, order)) list_keys.insert(get_list_key(order));
+    }
+  }
+  state.books.detach_where([&](const Order& order) { return list_keys.contains(get_list_key(order)); });
+}
+
 }  // namespace
 
 int64_t cancel_orders(State& state, AccountIndex account, const CancelFilter& filter, CancelReason reason) {
@@ -194,7 +212,7 @@ void detach_cancelled_prefix(State& state, MarketId market, Side side, int64_t l
     // Following a link costs several times as much as scanning an order.
     if (++state.budget.skipped_order_count <= state.books.get_peak_order_count() / 16) continue;
     state.budget.skipped_order_count = 0;
-    return state.books.detach_where([&](const Order& order) { return is_cancelled(state, order); });
+    return detach_all_cancelled_orders(state);
   }
 }
 

@@ -29,11 +29,13 @@ void mark_trigger_cancelled(State& state, AccountIndex account, TriggerOrder& tr
 // Removes marked orders and emits their events, the accounts taking turns.
 void remove_cancelled_orders(State& state);
 
-inline bool is_cancelled(const State& state, const Order& order) {
-  if (state.cancelled_orders.empty()) return false;
-  if (order.page == no_index) return true;
+inline bool is_of_old_generation(const State& state, const Order& order) {
   const Position& position = *state.accounts[order.account].positions.find(order.market);
   return order.generation != position.get_order_list(order.reduce_only).generation;
+}
+
+inline bool is_cancelled(const State& state, const Order& order) {
+  return !state.cancelled_orders.empty() && (order.page == no_index || is_of_old_generation(state, order));
 }
 
 // Detaches the cancelled orders that precede the first open one within `limit_price`.
