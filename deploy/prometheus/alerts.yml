@@ -118,3 +118,31 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: The observer has no recent block. Check its upstreams.
+
+      - alert: TuvaloDiskFilling
+        expr: tuvalo_disk_full_seconds < 14 * 86400
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: The disk will be full within 14 days. On a validator, name archives or lower history_retention_blocks.
+
+      - alert: TuvaloDiskAlmostFull
+        expr: tuvalo_disk_full_seconds < 86400
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: The disk will be full within a day, and the node will then stop.
+
+      - alert: TuvaloArchiveBehind
+        expr: tuvalo_finalized_height - tuvalo_archived_height > 72000 and tuvalo_archives > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: An archive lacks the last hour of history, which cannot be pruned until it has it.
+
+      - alert: TuvaloArchiveFailing
+        expr: increase(tuvalo_archive_errors_total[2m]) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: An archive cannot be written or returns invalid segments. The log has the cause.

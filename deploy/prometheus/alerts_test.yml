@@ -257,3 +257,67 @@ tests:
           - exp_labels: { job: tuvalo-observer, instance: failing, severity: warning }
             exp_annotations:
               summary: The observer has no recent block. Check its upstreams.
+
+  - interval: 5s
+    input_series:
+      - series: tuvalo_disk_full_seconds{job="tuvalo-validator",instance="healthy"}
+        values: 2000000x120
+      - series: tuvalo_disk_full_seconds{job="tuvalo-validator",instance="failing"}
+        values: 1000000x120
+    alert_rule_test:
+      - alertname: TuvaloDiskFilling
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: { job: tuvalo-validator, instance: failing, severity: warning }
+            exp_annotations:
+              summary: The disk will be full within 14 days. On a validator, name archives or lower history_retention_blocks.
+
+  - interval: 5s
+    input_series:
+      - series: tuvalo_disk_full_seconds{job="tuvalo-validator",instance="healthy"}
+        values: 1000000x120
+      - series: tuvalo_disk_full_seconds{job="tuvalo-validator",instance="failing"}
+        values: 80000x120
+    alert_rule_test:
+      - alertname: TuvaloDiskAlmostFull
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: { job: tuvalo-validator, instance: failing, severity: critical }
+            exp_annotations:
+              summary: The disk will be full within a day, and the node will then stop.
+
+  - interval: 5s
+    input_series:
+      - series: tuvalo_finalized_height{job="tuvalo-validator",instance="healthy"}
+        values: 100000x120
+      - series: tuvalo_finalized_height{job="tuvalo-validator",instance="failing"}
+        values: 100000x120
+      - series: tuvalo_archived_height{job="tuvalo-validator",instance="healthy"}
+        values: 0x120
+      - series: tuvalo_archived_height{job="tuvalo-validator",instance="failing"}
+        values: 0x120
+      - series: tuvalo_archives{job="tuvalo-validator",instance="healthy"}
+        values: 0x120
+      - series: tuvalo_archives{job="tuvalo-validator",instance="failing"}
+        values: 1x120
+    alert_rule_test:
+      - alertname: TuvaloArchiveBehind
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: { job: tuvalo-validator, instance: failing, severity: warning }
+            exp_annotations:
+              summary: An archive lacks the last hour of history, which cannot be pruned until it has it.
+
+  - interval: 5s
+    input_series:
+      - series: tuvalo_archive_errors_total{job="tuvalo-validator",instance="healthy"}
+        values: 1x120
+      - series: tuvalo_archive_errors_total{job="tuvalo-validator",instance="failing"}
+        values: 0+1x120
+    alert_rule_test:
+      - alertname: TuvaloArchiveFailing
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: { job: tuvalo-validator, instance: failing, severity: warning }
+            exp_annotations:
+              summary: An archive cannot be written or returns invalid segments. The log has the cause.

@@ -33,7 +33,7 @@ std::string get_error_cause(const net::HttpResponse& response) {
   const boost::json::value body = boost::json::parse(response.body, error);
   const boost::json::value* cause = body.find_pointer("/error", error);
   if (cause == nullptr || !cause->is_string()) return "it is not a Tuvalo node's reply";
-  std::string text(cause->get_string().subview(0, 200));
+  std::string text(cause->get_string().subview(0, 400));
   std::ranges::replace_if(text, [](char character) { return character < ' ' || character > '~'; }, '?');
   return text;
 }
@@ -48,7 +48,9 @@ ApiClient::ApiClient(std::string url, Duration timeout) : url_(std::move(url)) {
 }
 
 Result<std::optional<std::string>> ApiClient::fetch_body(const std::string& target, bool may_be_absent, ByteView body) {
+  status_ = 0;
   net::HttpResponse response = TUVALO_TRY(transport_(body.empty() ? "GET" : "POST", target, to_text(body)));
+  status_ = response.status;
   const bool has_tip = net::find_header(response.headers, "X-Age-Ms").has_value();
   tip_ = {Height(get_integer_header(response, "X-Finalized-Height")), get_integer_header(response, "X-Age-Ms"),
           !has_tip || get_integer_header(response, "X-Age-Estimated") != 0};
@@ -84,8 +86,11 @@ Result<std::vector<PublishedResult>> ApiClient::get_results(Height first, uint64
 }
 
 Result<std::vector<protocol::FullBlock>> ApiClient::get_full_blocks(Height first, uint64_t count) {
-  auto blocks = TUVALO_TRY(fetch_value<std::vector<protocol::FullBlock>>(
-      fmt::format("/v1/raw/blocks?from={}&count={}", first, count), true));
+  auto reply = fetch_value<std::vector<protocol::FullBlock>>(
+      fmt::format("/v1/raw/blocks?from={}&count={}", first, count), true);
+  // Archives have no bodies, so pruned ones are simply absent.
+  if (status_ == pruned_status) return std::vector<protocol::FullBlock>();
+  auto blocks = TUVALO_TRY(std::move(reply));
   TUVALO_TRY(check_range(blocks, first.value, count, [](const auto& block) { return block.block->height; }));
   return blocks;
 }
@@ -114,6 +119,10 @@ Result<IndexSummary> ApiClient::get_index_summary(protocol::Epoch first_counted_
 
 Result<LookupReply> ApiClient::look_up_buckets(const LookupRequest& request) {
   return fetch_value<LookupReply>("/v1/raw/lookup", false, encode(request));
+}
+
+Result<crypto::MerkleAccumulator> ApiClient::get_newest_history() {
+  return fetch_value<crypto::MerkleAccumulator>("/v1/raw/newest-history", false);
 }
 
 Result<crypto::MerkleAccumulator> ApiClient::get_history(Height height) {

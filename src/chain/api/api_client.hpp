@@ -43,6 +43,9 @@ class ApiClient {
   // The accumulator whose root is the history_root of `height`.
   [[nodiscard]] Result<crypto::MerkleAccumulator> get_history(protocol::Height height);
 
+  // The accumulator over the results of the server's newest heights. Validators serve it too.
+  [[nodiscard]] Result<crypto::MerkleAccumulator> get_newest_history();
+
   // Any other endpoint; a POST if `body` is not empty. Returns nothing only for status 404 with `may_be_absent`.
   [[nodiscard]] Result<std::optional<std::string>> fetch_body(const std::string& target, bool may_be_absent = false,
                                                               ByteView body = {});
@@ -55,6 +58,7 @@ class ApiClient {
   std::string url_;
   Transport transport_;
   ChainTip tip_;
+  unsigned status_ = 0;  // of the last request, or 0 if it got no reply
 };
 
 }  // namespace tuvalo::api

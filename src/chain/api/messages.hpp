@@ -20,6 +20,9 @@ struct ChainTip {
 inline constexpr uint64_t max_range_count = 1024;
 inline constexpr size_t max_range_bytes = 4 << 20;
 
+// The HTTP status for a height that the node has pruned.
+inline constexpr unsigned pruned_status = 410;
+
 // Up to 64 batches of one block: bit i of `mask` names the one at `first_index` + i in execution order.
 struct BatchRange {
   protocol::Height height;

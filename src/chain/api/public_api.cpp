@@ -1,5 +1,6 @@
 #include "api/public_api.hpp"
 
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include <boost/json.hpp>
@@ -136,12 +137,30 @@ PublicApi::PublicApi(PublicApiSources sources)
   });
   add_route("GET", "/v1/raw/genesis", {}, [this](const auto&) { return make_binary_response(sources_.genesis); });
   add_route("GET", "/v1/raw/epochs", {"from", "count"}, std::bind_front(serve_epoch_proofs, std::cref(sources_)));
-  add_route("GET", "/v1/raw/results", {"from", "count", "outputs"},
-            std::bind_front(serve_results, std::cref(sources_)));
+  add_route("GET", std::string(block_path_prefix), {}, std::bind_front(&PublicApi::get_block_json, this));
+  add_height_route("/v1/raw/results", {"from", "count", "outputs"}, serve_results);
   add_route("GET", "/v1/raw/witnesses", {"batches"}, std::bind_front(serve_witnesses, std::cref(sources_)));
-  add_route("GET", "/v1/raw/blocks", {"from", "count"}, std::bind_front(serve_full_blocks, std::cref(sources_)));
-  add_route("GET", "/v1/raw/buckets", {"from", "count", "bit_count", "prefix"},
-            std::bind_front(serve_complete_buckets, std::cref(sources_)));
+  add_height_route("/v1/raw/blocks", {"from", "count"}, serve_full_blocks);
+  add_height_route("/v1/raw/buckets", {"from", "count", "bit_count", "prefix"}, serve_complete_buckets);
+}
+
+void PublicApi::add_height_route(std::string path, std::vector<std::string> parameter_names,
+                                 HttpResult (*serve)(const PublicApiSources&, const net::HttpRequest&)) {
+  add_route("GET", std::move(path), std::move(parameter_names), [this, serve](const auto& request) -> HttpResult {
+    HttpResult response = serve(sources_, request);
+    if (!response && response.error().status != 400)
+      TUVALO_TRY(check_not_pruned(Height(TUVALO_TRY(get_integer_parameter(request, "from")))));
+    return response;
+  });
+}
+
+Result<void, HttpError> PublicApi::check_not_pruned(Height height) const {
+  const Height first_height = sources_.results.get_first_result_height();
+  if (height == Height(0) || height >= first_height) return {};
+  std::string cause = fmt::format("heights below {} are pruned here; ask an observer", first_height);
+  if (!sources_.archive_urls.empty())
+    cause += fmt::format(", or start one from the archive at {}", fmt::join(sources_.archive_urls, " or "));
+  return tl::unexpected(HttpError(pruned_status, std::move(cause)));
 }
 
 void PublicApi::add_route(std::string method, std::string path, std::vector<std::string> parameter_names,
@@ -167,15 +186,16 @@ net::HttpResponse PublicApi::answer_request(const net::HttpRequest& request) con
 }
 
 HttpResult PublicApi::route_request(const net::HttpRequest& request) const {
-  const bool is_block = request.path.starts_with(block_path_prefix);
-  const auto route = routes_.find(request.path);
-  if (!is_block && route == routes_.end()) return tl::unexpected(HttpError(404, "this node has no such endpoint"));
-  const std::string method = is_block ? "GET" : route->second.method;
+  auto route = routes_.find(request.path);
+  if (route == routes_.end()) {
+    route = std::ranges::find_if(
+        routes_, [&](const auto& entry) { return entry.first.ends_with('/') && request.path.starts_with(entry.first); });
+  }
+  if (route == routes_.end()) return tl::unexpected(HttpError(404, "this node has no such endpoint"));
+  const std::string& method = route->second.method;
   if (request.method != method) return tl::unexpected(HttpError(405, "this endpoint takes " + method));
-  const Result<> checked =
-      net::check_parameter_names(request.query, is_block ? std::vector<std::string>() : route->second.parameter_names);
+  const Result<> checked = net::check_parameter_names(request.query, route->second.parameter_names);
   if (!checked) return tl::unexpected(HttpError(400, checked.error().message));
-  if (is_block) return get_block_json(std::string_view(request.path).substr(block_path_prefix.size()));
   return route->second.handler(request);
 }
 
@@ -185,13 +205,15 @@ bool PublicApi::refuse_parameters(const net::HttpRequest& request, net::HttpResp
   return !checked;
 }
 
-HttpResult PublicApi::get_block_json(std::string_view path_suffix) const {
+HttpResult PublicApi::get_block_json(const net::HttpRequest& request) const {
+  std::string_view path_suffix = std::string_view(request.path).substr(block_path_prefix.size());
   constexpr std::string_view outputs_suffix = "/outputs";
   const bool is_outputs = path_suffix.ends_with(outputs_suffix);
   if (is_outputs) path_suffix.remove_suffix(outputs_suffix.size());
   const Height height(TUVALO_TRY(parse_integer("the height", path_suffix)));
   const auto result =
       height == Height(0) ? make_genesis_result(chain_id_) : read_published_result(sources_.results, height);
+  if (!result) TUVALO_TRY(check_not_pruned(height));
   if (has_error(result, storage::ErrorKind::missing) || height > sources_.get_tip().finalized_height) {
     return tl::unexpected(HttpError(404, fmt::format("block {} is not final here", height)));
   }

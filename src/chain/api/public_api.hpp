@@ -23,6 +23,7 @@ struct PublicApiSources {
   // Called from any thread. Its height must be readable in `results`.
   std::function<ChainTip()> get_tip;
   WorkerPool& pool;
+  std::vector<std::string> archive_urls{};  // named in replies to requests for pruned heights
 };
 
 // Converts to a JSON reply.
@@ -52,7 +53,7 @@ class PublicApi {
   explicit PublicApi(PublicApiSources sources);
 
   // Adds an endpoint that runs on the pool. Call it before the first request. A query parameter outside
-  // `parameter_names` gets status 400.
+  // `parameter_names` gets status 400. A `path` that ends with a slash also takes every path below it.
   void add_route(std::string method, std::string path, std::vector<std::string> parameter_names, Handler handler);
 
   // Answers every request: an unknown path gets 404, and a full backlog 503.
@@ -77,7 +78,12 @@ class PublicApi {
   };
 
   HttpResult route_request(const net::HttpRequest& request) const;
-  HttpResult get_block_json(std::string_view path_suffix) const;
+  HttpResult get_block_json(const net::HttpRequest& request) const;
+  // Adds an endpoint whose parameter "from" is a height.
+  void add_height_route(std::string path, std::vector<std::string> parameter_names,
+                        HttpResult (*serve)(const PublicApiSources&, const net::HttpRequest&));
+  // Fails with status 410.
+  Result<void, HttpError> check_not_pruned(protocol::Height height) const;
 
   PublicApiSources sources_;
   protocol::ChainId chain_id_;

@@ -18,6 +18,7 @@ class Settler {
   protocol::Height get_height() const { return protocol::Height(history_.get_leaf_count()); }
   // The result root of get_height(); the chain id at height 0.
   const protocol::Hash& get_last_root() const { return last_root_; }
+  const crypto::MerkleAccumulator& get_history() const { return history_; }
 
   // Under 3 KiB, so the live Settler can be encoded at each snapshot height without a pause.
   void encode_to(Encoder& encoder) const;

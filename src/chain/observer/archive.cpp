@@ -112,6 +112,7 @@ Result<> Archive::load_progress(const protocol::ChainId& chain_id, const storage
                       to_hex(progress_.chain_id), to_hex(chain_id));
   }
   output_counts_ = TUVALO_TRY(index_->read_output_counts());
+  early_history_ = TUVALO_TRY(index_->read_early_history());
   const std::optional<crypto::MerkleAccumulator> history =
       history_file_.read_accumulator(progress_.last_block->height.value);
   if (history && history->get_root() == progress_.history.get_root() && has_every_epoch(output_counts_, progress_) &&
@@ -120,6 +121,7 @@ Result<> Archive::load_progress(const protocol::ChainId& chain_id, const storage
   }
   TUVALO_TRY(index_->erase_all());
   output_counts_.clear();
+  early_history_ = {};
   progress_ = initial_progress;
   return {};
 }
@@ -181,6 +183,36 @@ StorageResult<> Archive::append_result(const VerifiedResult& verified, std::span
   return {};
 }
 
+std::optional<Height> Archive::get_next_early_height() const {
+  const std::lock_guard lock(mutex_);
+  if (progress_.first_height == Height(1) || progress_.last_block->height == Height(0)) return std::nullopt;
+  return Height(early_history_.get_leaf_count() + 1);
+}
+
+StorageResult<> Archive::append_early_result(const VerifiedResult& verified) {
+  const protocol::Hashed<protocol::ResultHeader>& header = verified.result.certificate.header;
+  crypto::MerkleAccumulator history = early_history_;
+  bool is_linked = header.history_root == history.get_root();
+  const bool is_last = header.height + 1 == get_progress().first_height;
+  if (is_last) is_linked &= TUVALO_TRY(results_->get_certificate(header.height + 1)).header.previous_root == header.hash;
+  if (!is_linked) {
+    return make_storage_error(ErrorKind::fatal, "an archive holds a FORK: its certified height {} is of another branch",
+                              header.height);
+  }
+  TUVALO_TRY(put_absent_parts(verified));
+  TUVALO_TRY(index_->add_outputs(header, verified.result.outputs));
+  TUVALO_TRY(index_->add_market_height(verified.result));
+  TUVALO_TRY(history_file_.append_leaf(history, header.hash));
+  if (is_last) TUVALO_TRY(address_index_->rewind());
+  const std::scoped_lock lock(sync_mutex_, mutex_);
+  early_history_ = std::move(history);
+  changed_counts_[header.epoch] = output_counts_[header.epoch] += header.output_count;
+  if (!is_last) return {};
+  progress_.first_height = Height(1);
+  progress_.first_epoch = {};
+  return {};
+}
+
 StorageResult<> Archive::put_bodies(const protocol::FullBlock& block) {
   const std::lock_guard lock(sync_mutex_);
   // A pending record would be named again, although it may be the damaged one.
@@ -194,7 +226,8 @@ StorageResult<> Archive::sync() {
   TUVALO_TRY(results_->sync());
   TUVALO_TRY(history_file_.sync());
   TUVALO_TRY(index_->commit(storage::make_frame(storage::FrameType::observer_progress, encode(progress_)),
-                            std::exchange(changed_counts_, {})));
+                            std::exchange(changed_counts_, {}), early_history_));
+  synced_height_ = progress_.last_block->height.value;
   log_->release(*progress_.last_block);
   return log_->prune(progress_.last_block->height);
 }
@@ -344,7 +377,9 @@ Result<api::LookupReply, HttpError> Archive::look_up_buckets(const api::LookupRe
   auto positions =
       TUVALO_TRY(collect_parallel<OutputPosition>(pool, request.buckets.size(), buckets_per_task, find_range));
   if (positions.size() <= max_scanned_count) {
-    std::erase_if(positions, [&](const OutputPosition& position) { return position.height > tip.height; });
+    std::erase_if(positions, [&, first_height = get_progress().first_height](const OutputPosition& position) {
+      return position.height < first_height || position.height > tip.height;
+    });
   }
   if (positions.size() > api::max_lookup_output_count) {
     return tl::unexpected(
@@ -385,6 +420,7 @@ Result<std::vector<api::ProvenPublicResult>, HttpError> Archive::prove_market_re
   std::vector<api::ProvenPublicResult> results;
   if (after >= tip_height) return results;
   TUVALO_TRY(get_header(tip_height));
+  after = std::max(after, get_progress().first_height - 1);
   for (const Height height : TUVALO_TRY(index_->find_market_heights(after, api::max_market_result_count))) {
     if (height > tip_height) break;
     results.push_back(TUVALO_TRY(prove_public_result(height, tip_height)));

@@ -48,6 +48,11 @@ class Archive {
   // `verified` is the next height. `batches` is empty if its bodies are not kept.
   [[nodiscard]] StorageResult<> append_result(const VerifiedResult& verified,
                                               std::span<const protocol::VerifiedBatch> batches, WorkerPool& pool);
+  // The next height below the checkpoint that append_early_result() takes, or nothing if the archive starts at 1.
+  std::optional<protocol::Height> get_next_early_height() const;
+  // No such height is served by the indexes until the last is stored; the archive then starts at height 1. A height that
+  // does not extend the stored ones is fatal. The thread that calls extend_indexes() calls it.
+  [[nodiscard]] StorageResult<> append_early_result(const VerifiedResult& verified);
   // Stores the parts of a height that are absent.
   [[nodiscard]] StorageResult<> put_absent_parts(const VerifiedResult& verified,
                                                  std::span<const protocol::VerifiedBatch> batches = {});
@@ -65,6 +70,8 @@ class Archive {
   [[nodiscard]] StorageResult<bool> rebuild_history();
 
   Progress get_progress() const;
+  // The last height that is durable.
+  protocol::Height get_synced_height() const { return protocol::Height(synced_height_); }
   // Every result from this height on is stored.
   protocol::Height get_history_start_height() const;
   bool has_damaged_index() const { return has_lost_index_files_ || is_rebuilding_history_; }
@@ -106,11 +113,13 @@ class Archive {
   std::atomic<bool> has_lost_index_files_ = false;
   OutputCounts changed_counts_;                // since the last sync
   std::atomic<uint64_t> backfill_height_ = 0;  // the highest whose market changes are not indexed
+  std::atomic<uint64_t> synced_height_ = 0;
 
   std::mutex sync_mutex_;
-  mutable std::mutex mutex_;  // held to change the two below, and by other threads to read them
+  mutable std::mutex mutex_;  // held to change the three below, and by other threads to read them
   Progress progress_;
   OutputCounts output_counts_;
+  crypto::MerkleAccumulator early_history_;  // over the heights that append_early_result() has stored
 };
 
 }  // namespace tuvalo::observer

@@ -20,12 +20,14 @@ void bind_config(launch::TomlSchema& schema, ObserverConfig& config) {
   schema.bind("start_height", config.start_height.value, 1);
   schema.bind("thread_count", config.thread_count, 1, 1024);
   schema.bind("upstream_timeout_ms", config.upstream_timeout, 1ms);
+  segments::bind_archives(schema, config.archives);
   schema.bind_tables("upstreams", config.upstream_urls,
                      [](launch::TomlSchema& upstream, std::string& url) { upstream.require("url", url); });
 }
 
 Result<> validate_config(const ObserverConfig& config) {
   for (const std::string& url : config.upstream_urls) TUVALO_TRY(net::parse_url(url));
+  TUVALO_TRY(segments::check_archives(config.archives));
   if (config.max_body_bytes != 0 && config.max_body_bytes < min_body_bytes) {
     return make_error("max_body_bytes must be 0 or at least {}", min_body_bytes);
   }

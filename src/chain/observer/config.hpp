@@ -4,6 +4,7 @@
 #include "launch/log_level.hpp"
 #include "net/address.hpp"
 #include "protocol/genesis.hpp"
+#include "segments/archive_location.hpp"
 #include "util/time.hpp"
 
 namespace tuvalo::observer {
@@ -20,6 +21,7 @@ struct ObserverConfig {
   size_t thread_count = 4;           // for requests, and again for following the chain
   Duration upstream_timeout = 3s;
   launch::LogLevel log_level{};
+  std::vector<segments::ArchiveLocation> archives{};  // read for heights that the upstreams have pruned
 };
 
 // Also reads the genesis. If the file lists no upstream, they are the genesis validators, in random order.

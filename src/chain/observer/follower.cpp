@@ -17,6 +17,7 @@ constexpr Duration retry_interval = 100ms;
 // After every upstream has failed, their links may be too slow for the short timeout.
 constexpr Duration long_timeout_duration = 10s;
 constexpr Duration sync_interval = 1s;
+constexpr Duration archive_retry_interval = 1s;
 constexpr Duration max_upstream_idle_time = 400ms;
 // How long a height waits for witnesses whose holders may trail the upstream.
 constexpr Duration witness_timeout = 40ms;
@@ -40,13 +41,14 @@ Result<> check_bodies(const protocol::FullBlock& body, const protocol::ResultHea
 
 Follower::Follower(const ObserverConfig& config, protocol::CommitteePtr genesis_committee,
                    std::vector<api::ApiClient> upstreams, Archive& archive, WorkerPool& pool,
-                   ClientFactory create_client)
+                   ClientFactory create_client, std::vector<segments::SegmentArchive> segment_archives)
     : config_(config),
       genesis_committee_(std::move(genesis_committee)),
       upstreams_(std::move(upstreams)),
       archive_(archive),
       pool_(pool),
       create_client_(std::move(create_client)),
+      segment_reader_(genesis_committee_, archive.get_results(), std::move(segment_archives), pool),
       committee_(genesis_committee_),
       last_errors_(upstreams_.size()) {}
 
@@ -96,6 +98,7 @@ Follower::Attempt<std::vector<VerifiedResult>> Follower::fetch_results(Height fi
     const auto next = get_committee(committee_->get_epoch() + 1);
     if (!next && next.error().is_fatal) return tl::unexpected(next.error());
   }
+  if (!fetched) upstream_height_ = std::max(upstream_height_, get_upstream().get_tip().finalized_height);
   std::vector<api::PublishedResult> results = TUVALO_TRY(std::move(fetched));
   ages_.add_report(get_upstream().get_tip(), poll_time_, archive_.get_progress().last_block->height);
   upstream_height_ = get_upstream().get_tip().finalized_height;
@@ -122,6 +125,18 @@ Follower::Attempt<std::vector<VerifiedResult>> Follower::fetch_results(Height fi
     order_count += certificate.header.order_count;
     verified.push_back({std::move(result), std::move(output_tree)});
     if (config_.max_body_bytes > 0 && order_count >= max_orders_per_poll) break;
+  }
+  return verified;
+}
+
+Follower::Attempt<std::vector<VerifiedResult>> Follower::read_archived_results(Height first, uint64_t count) {
+  std::vector<VerifiedResult> verified;
+  if (poll_time_ < archive_retry_time_) return verified;
+  const auto results = TUVALO_TRY(segment_reader_.read_results(first));
+  has_archive_miss_ = results.empty();
+  for (const api::PublishedResult& result : results.first(std::min<uint64_t>(count, results.size()))) {
+    TUVALO_TRY(get_committee(result.certificate.header.epoch));
+    verified.push_back({result, api::build_output_tree(result.outputs)});
   }
   return verified;
 }
@@ -214,6 +229,27 @@ Follower::Attempt<size_t> Follower::fetch_checkpoint() {
   return 1;
 }
 
+// Without a reachable upstream, or with stored results, the observer follows from height 1.
+bool Follower::should_start_at_head() const {
+  return segment_reader_.has_archives() && !config_.verifies_proofs && head_attempt_count_ < upstreams_.size() &&
+         !archive_.get_results().get_heights(storage::ResultPart::certificate).contains(1);
+}
+
+Follower::Attempt<size_t> Follower::fetch_newest_checkpoint() {
+  ++head_attempt_count_;
+  const crypto::MerkleAccumulator history = TUVALO_TRY(get_upstream().get_newest_history());
+  const Height height(history.get_leaf_count() + 1);
+  // A short chain is copied sooner than an archive gets the checkpoint's group.
+  if (segments::get_group(height) == 0) return 0;
+  const std::vector<VerifiedResult> results = TUVALO_TRY(fetch_results(height, 1));
+  if (results.empty()) return make_error("it does not have the checkpoint's height {}", height);
+  if (history.get_root() != results[0].result.certificate.header.history_root)
+    return make_error("the history of height {} does not match its root", height);
+  TUVALO_TRY(archive_.start_from_checkpoint(results[0], history, pool_));
+  spdlog::info("following from height {}; earlier heights come from the archives", height);
+  return 1;
+}
+
 Follower::Attempt<bool> Follower::has_quorum(const protocol::ResultCertificate& certificate) {
   const protocol::CommitteePtr committee = TUVALO_TRY(get_committee(certificate.header.epoch));
   protocol::Stake stake;
@@ -228,7 +264,7 @@ Follower::Attempt<std::optional<protocol::FullBlock>> Follower::load_body(BodyQu
   const Height height = result.block->height;
   if (queue.bodies.empty() && needs_bodies(*result.block, parent)) {
     // The index is being rebuilt, or a crash came before its commit.
-    if (archive_.get_results().get_heights(storage::ResultPart::block).contains(height.value))
+    if (queue.is_deferred || archive_.get_results().get_heights(storage::ResultPart::block).contains(height.value))
       return protocol::FullBlock{};
     queue.bodies = TUVALO_TRY(fetch_bodies(height, (queue.end_height - height).value, queue.may_ask_others));
     queue.may_ask_others &= !queue.bodies.empty();
@@ -257,9 +293,13 @@ Follower::Attempt<size_t> Follower::fetch_next_heights() {
   const protocol::BlockPtr parent = archive_.get_progress().last_block;
   const Height first = parent->height + 1;
   if (first == Height(1) && config_.start_height > first) return fetch_checkpoint();
-  const std::vector<VerifiedResult> results = TUVALO_TRY(fetch_results(first, max_heights_per_poll));
+  if (first == Height(1) && should_start_at_head()) return fetch_newest_checkpoint();
+  std::vector<VerifiedResult> results;
+  if (!counters_.is_caught_up || failure_count_ >= upstreams_.size()) results = TUVALO_TRY(read_archived_results(first, max_heights_per_poll));
+  is_reading_archive_ = !results.empty();
+  if (results.empty()) results = TUVALO_TRY(fetch_results(first, max_heights_per_poll));
   if (results.empty()) return 0;
-  BodyQueue queue{first + results.size()};
+  BodyQueue queue{.end_height = first + results.size(), .is_deferred = is_reading_archive_ && !config_.verifies_proofs};
   auto next_body = load_body(queue, results[0].result, *parent);
   for (size_t index = 0; index < results.size(); ++index) {
     const api::PublishedResult& result = results[index].result;
@@ -293,7 +333,12 @@ Follower::Attempt<> Follower::repair_archive() {
     // A height that no upstream has must not hold up the later ones.
     repair_height_ = *height + 1;
     const uint64_t stored_count = (archive_.get_progress().last_block->height + 1 - *height).value;
-    const auto results = TUVALO_TRY(fetch_results(*height, std::min(stored_count, max_heights_per_poll)));
+    const uint64_t count = std::min(stored_count, max_heights_per_poll);
+    Attempt<std::vector<VerifiedResult>> fetched = fetch_results(*height, count);
+    std::vector<VerifiedResult> results;
+    if (!fetched || fetched->empty()) results = TUVALO_TRY(read_archived_results(*height, count));
+    const std::string source = results.empty() ? get_upstream().get_url() : "an archive";
+    if (results.empty()) results = TUVALO_TRY(std::move(fetched));
     if (results.empty()) return make_error("it lacks height {}, which is damaged here", *height);
     for (const VerifiedResult& verified : results) {
       const Height repaired_height = verified.result.block->height;
@@ -304,10 +349,10 @@ Follower::Attempt<> Follower::repair_archive() {
       // Only the block's record held the locations of its bodies.
       if (!has_block && config_.max_body_bytes > 0) on_incomplete_height(repaired_height);
     }
-    spdlog::warn("repaired the damaged result of height {} from {}", *height, get_upstream().get_url());
+    spdlog::warn("repaired the damaged result of height {} from {}", *height, source);
     ++counters_.repaired_height_count;
   }
-  if (heights_without_quorum_.empty()) return {};
+  if (heights_without_quorum_.empty() || is_reading_archive_) return {};
   std::ranges::rotate(heights_without_quorum_, heights_without_quorum_.begin() + 1);
   const auto results = TUVALO_TRY(fetch_results(heights_without_quorum_.back(), 1));
   if (results.empty() || !TUVALO_TRY(has_quorum(results[0].result.certificate))) return {};
@@ -345,6 +390,9 @@ Duration Follower::replace_failed_upstream(const std::string& message) {
 }
 
 Result<Duration> Follower::poll_upstream(Instant now) {
+  // An archive that times out takes a fifth of the follower's time at most.
+  if (std::exchange(has_archive_miss_, false))
+    archive_retry_time_ = now + std::max(archive_retry_interval, 4 * (now - poll_time_));
   poll_time_ = now;
   uses_short_timeout_ =
       create_client_ && upstreams_.size() > 1 && counters_.is_caught_up && now >= long_timeout_end_time_;
@@ -362,7 +410,8 @@ Result<Duration> Follower::poll_upstream(Instant now) {
   }
   failure_count_ = 0;
   const Height height = archive_.get_progress().last_block->height;
-  counters_.is_caught_up = height > Height(0) && upstream_height <= height + max_live_lag_blocks;
+  counters_.is_caught_up = !is_reading_archive_ && height > Height(0) && upstream_height <= height + max_live_lag_blocks;
+  if (is_reading_archive_ && *height_count > 0) return 0ms;
   if (*height_count > 0) last_errors_[upstream_index_].clear();
   // The observer would repeat the age of an upstream that lags or overstates it.
   const bool is_upstream_stale = counters_.is_caught_up && get_upstream().get_tip().age_ms > get_stall_age_ms();

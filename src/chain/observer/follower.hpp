@@ -11,6 +11,7 @@
 #include "observer/upstream_ages.hpp"
 #include "observer/witness_collector.hpp"
 #include "protocol/signature_checker.hpp"
+#include "segments/segment_reader.hpp"
 
 namespace tuvalo::observer {
 
@@ -36,7 +37,7 @@ class Follower {
   // `upstreams` is not empty. The referenced arguments outlive the Follower. `create_client` makes clients with a
   // short timeout, for the newest blocks and for other nodes' witnesses. Without it, only `upstreams` are used.
   Follower(const ObserverConfig& config, protocol::CommitteePtr genesis_committee,
-           std::vector<api::ApiClient> upstreams, Archive& archive, WorkerPool& pool, ClientFactory create_client = {});
+           std::vector<api::ApiClient> upstreams, Archive& archive, WorkerPool& pool, ClientFactory create_client = {}, std::vector<segments::SegmentArchive> segment_archives = {});
 
   // Fetches one range of heights, and returns the time until the next call. An error stops the observer.
   [[nodiscard]] Result<Duration> poll_upstream(Instant now);
@@ -66,6 +67,7 @@ class Follower {
     protocol::Height end_height;
     std::deque<protocol::FullBlock> bodies{};
     bool may_ask_others = true;
+    bool is_deferred = false;  // the repairer fetches the bodies later
   };
 
   api::ApiClient& get_upstream();
@@ -77,6 +79,8 @@ class Follower {
   Attempt<protocol::CommitteePtr> get_committee(protocol::Epoch epoch);
   Attempt<> fetch_epoch_proofs();
   Attempt<std::vector<VerifiedResult>> fetch_results(protocol::Height first, uint64_t count);
+  // Returns no results if no archive has the height `first`, and then asks none again for a second or more.
+  Attempt<std::vector<VerifiedResult>> read_archived_results(protocol::Height first, uint64_t count);
   Attempt<std::deque<protocol::FullBlock>> fetch_bodies(protocol::Height first, uint64_t count, bool may_ask_others);
   void fetch_witnesses(std::deque<protocol::FullBlock>& bodies);
   // Whether to ask again for the witnesses that the first body lacks, whose holders may not have stored it yet.
@@ -89,6 +93,8 @@ class Follower {
                                                         const protocol::Block& parent);
   Attempt<> record_stored_result(const api::PublishedResult& result);
   Attempt<size_t> fetch_checkpoint();
+  Attempt<size_t> fetch_newest_checkpoint();
+  bool should_start_at_head() const;
   Attempt<size_t> fetch_next_heights();
   Attempt<bool> has_quorum(const protocol::ResultCertificate& certificate);
   Attempt<> repair_archive();
@@ -99,6 +105,11 @@ class Follower {
   Archive& archive_;
   WorkerPool& pool_;
   ClientFactory create_client_;
+  segments::SegmentReader segment_reader_;
+  Instant archive_retry_time_{};
+  bool has_archive_miss_ = false;    // in this poll
+  bool is_reading_archive_ = false;  // in this poll
+  size_t head_attempt_count_ = 0;
 
   std::map<std::string, api::ApiClient> witness_clients_;  // by URL, with the short timeout
   WitnessCollector witness_collector_;

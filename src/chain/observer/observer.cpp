@@ -21,6 +21,8 @@ using api::HttpResult;
 using protocol::Height;
 
 constexpr size_t probe_thread_count = 8;
+constexpr Duration early_retry_interval = 1s;
+constexpr std::string_view archive_path_prefix = "/v1/archive/";
 
 prometheus::MetricFamily make_metric(std::string_view name, std::string help, double value) {
   prometheus::ClientMetric metric;
@@ -36,9 +38,29 @@ std::vector<api::ApiClient> create_upstream_clients(const ObserverConfig& config
   return upstreams;
 }
 
+// A validator deletes what this returns, so it serves only durable heights.
+HttpResult serve_segment(const Archive& archive, const net::HttpRequest& request) {
+  const std::optional<Height> height = segments::parse_segment_path(request.path.substr(archive_path_prefix.size()));
+  const auto absent = tl::unexpected(api::HttpError(404, "this observer has no such segment"));
+  const Progress progress = archive.get_progress();
+  const Height synced_height = archive.get_synced_height();
+  if (!height || *height < progress.first_height ||
+      segments::get_group(*height) >= segments::get_group(synced_height + 1) ||
+      !TUVALO_TRY(segments::is_segment_start(archive.get_results(), *height))) {
+    return absent;
+  }
+  const Bytes file =
+      segments::encode_segment(TUVALO_TRY(segments::build_segment(archive.get_results(), progress.chain_id, *height)));
+  return net::HttpResponse{200, "application/octet-stream", std::string(to_text(file))};
+}
+
 }  // namespace
 
 void add_index_routes(api::PublicApi& public_api, const Archive& archive, WorkerPool& pool) {
+  public_api.add_route("GET", std::string(archive_path_prefix), {}, std::bind_front(serve_segment, std::cref(archive)));
+  public_api.add_route("GET", "/v1/raw/newest-history", {}, [&archive](const net::HttpRequest&) -> HttpResult {
+    return api::make_binary_response(TUVALO_TRY(archive.get_history(archive.get_progress().last_block->height)));
+  });
   public_api.add_route("GET", "/v1/raw/index", {"from"}, [&archive](const net::HttpRequest& request) -> HttpResult {
     const uint64_t epoch = TUVALO_TRY(api::get_integer_parameter(request, "from", 0));
     return api::make_binary_response(
@@ -90,7 +112,11 @@ Result<std::unique_ptr<Observer>> Observer::start(ObserverConfig config, net::Ru
     return api::ApiClient(url, self.config_.upstream_timeout / 6);
   };
   self.follower_.emplace(self.config_, committee, create_upstream_clients(self.config_), *self.archive_, follower_pool,
-                         create_client);
+                         create_client, segments::open_archives(self.config_.archives));
+  if (!self.config_.archives.empty() && self.config_.start_height == Height(1)) {
+    self.early_reader_.emplace(committee, self.archive_->get_results(), segments::open_archives(self.config_.archives),
+                               runtime.create_pool("backfilling", thread_count, net::Priority::normal));
+  }
   self.repairer_.emplace(self.config_, create_upstream_clients(self.config_), *self.archive_,
                          self.follower_->get_counters());
   self.follower_->on_incomplete_height = std::bind_front(&Repairer::add_incomplete_height, &*self.repairer_);
@@ -120,6 +146,7 @@ void Observer::report_failure(const Error& error) { std::call_once(failure_flag_
 void Observer::repair_archive(net::Loop& loop) {
   if (const auto time = follower_->get_ages().find_time_before_finality(archive_->get_progress().last_block->height))
     finality_time_file_.save_time(*time);
+  disk_forecast_.update(clock_.get_now());
   const StorageResult<Duration> delay = repairer_->repair_next(clock_.get_now());
   if (!delay) return report_failure(delay.error());
   loop.post_after(*delay, [this, &loop] { repair_archive(loop); });
@@ -127,7 +154,12 @@ void Observer::repair_archive(net::Loop& loop) {
 
 // The follower repairs a damaged result, so reading one is only retried.
 void Observer::extend_indexes(net::Loop& loop) {
-  const StorageResult<bool> has_more = archive_->extend_indexes();
+  StorageResult<bool> has_more = archive_->extend_indexes();
+  if (has_more && early_reader_ && clock_.get_now() >= early_retry_time_) {
+    const StorageResult<bool> has_stored = store_early_results(*archive_, *early_reader_);
+    if (!has_stored.value_or(false)) early_retry_time_ = clock_.get_now() + early_retry_interval;
+    has_more = has_stored.map([&](bool is_advanced) { return is_advanced || *has_more; });
+  }
   if (has_error(has_more, storage::ErrorKind::fatal)) return report_failure(has_more.error());
   if (!has_more) spdlog::warn("cannot extend the indexes yet: {}", has_more.error().message);
   const Duration delay = !has_more ? 5000ms : *has_more ? 0ms : 100ms;
@@ -182,6 +214,7 @@ net::HttpResponse Observer::get_status(bool is_health_check) const {
                                           {"supported_protocol_version", protocol::get_supported_version()},
                                           {"history_start_height", start_height},
                                           {"first_height", first_height},
+                                          {"is_backfilling", early_reader_ && first_height > 1},
                                           {"has_damaged_results", has_damaged_results},
                                           {"has_damaged_index", has_damaged_index}},
                                          is_health_check && !is_healthy ? 503 : 200);
@@ -194,6 +227,9 @@ net::HttpResponse Observer::get_metrics() const {
       make_metric("finalized_height", "The height of the newest verified block.", tip.finalized_height.value),
       make_metric("finalized_age_seconds", "The age of the newest verified block.", tip.age_ms / 1000.0),
       make_metric("observer_caught_up", "1 if the observer is level with its upstream.", counters.is_caught_up),
+      make_metric("first_height", "The first height of the served history.", archive_->get_progress().first_height.value),
+      make_metric("observer_backfill_height", "The next height to read from the archives, or 0 if none is missing.",
+                  archive_->get_next_early_height().value_or(Height(0)).value),
       make_metric("observer_body_bytes", "The size of the stored order bodies.", archive_->get_log().get_size_bytes()),
       make_metric("observer_orders_total", "Orders in verified blocks.", counters.order_count),
       make_metric("observer_outputs_total", "Indexed outputs, padding included.", counters.output_count),
@@ -209,7 +245,7 @@ net::HttpResponse Observer::get_metrics() const {
       make_metric("observer_upstream_errors_total", "Failed or invalid upstream replies.",
                   counters.upstream_error_count)};
   return public_api_->add_tip_headers(
-      {200, "text/plain; version=0.0.4", prometheus::TextSerializer().Serialize(families)});
+      {200, "text/plain; version=0.0.4", prometheus::TextSerializer().Serialize(families) + disk_forecast_.format_metrics()});
 }
 
 Result<> run_observer(const ObserverConfig& config) {

@@ -3,15 +3,18 @@
 
 #include <atomic>
 
+#include "api/disk_forecast.hpp"
 #include "api/finality_time_file.hpp"
 #include "net/runtime.hpp"
+#include "observer/early_history.hpp"
 #include "observer/follower.hpp"
 #include "observer/repairer.hpp"
 #include "observer/upstream_probe.hpp"
 
 namespace tuvalo::observer {
 
-// Adds /v1/raw/index, /v1/raw/lookup, /v1/raw/market-changes, /v1/raw/public-result and /v1/raw/history.
+// Adds /v1/raw/index, /v1/raw/lookup, /v1/raw/market-changes, /v1/raw/public-result, /v1/raw/history,
+// /v1/raw/newest-history and /v1/archive/.
 void add_index_routes(api::PublicApi& public_api, const Archive& archive, WorkerPool& pool);
 
 class Observer {
@@ -45,6 +48,9 @@ class Observer {
                                             api::read_boot_id()};
   std::optional<Follower> follower_;
   std::optional<Repairer> repairer_;
+  std::optional<segments::SegmentReader> early_reader_;  // absent unless heights below a checkpoint are expected
+  Instant early_retry_time_{};
+  api::DiskForecast disk_forecast_{config_.data_directory, "an observer keeps all history, so give it a larger disk"};
   std::optional<UpstreamProbe> probe_;
   std::optional<api::PublicApi> public_api_;
   std::unique_ptr<net::HttpServer> server_;

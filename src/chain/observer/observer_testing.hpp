@@ -28,7 +28,7 @@ class TestObserver {
     while_stopped();
     archive = require_value(Archive::open(config, config.genesis.compute_chain_id()));
     follower.emplace(config, require_value(protocol::create_genesis_committee(config.genesis)), upstreams_, *archive,
-                     *follower_pool);
+                     *follower_pool, Follower::ClientFactory(), segments::open_archives(config.archives));
     repairer.emplace(config, upstreams_, *archive, follower->get_counters());
     follower->on_incomplete_height = std::bind_front(&Repairer::add_incomplete_height, &*repairer);
     const auto get_tip = [this] { return api::ChainTip{get_height()}; };

@@ -3,6 +3,7 @@
 //   'm' height 6                                     no value
 //   'b'                                              the backfill height
 //   'c' epoch 4                                      the epoch's output count
+//   'e'                                              the accumulator over the heights added below the checkpoint
 //   'p'                                              the progress
 // In the address index:
 //   'a' epoch 4, address prefix 5, height 6         no value
@@ -12,6 +13,7 @@
 
 #include "api/market_directory.hpp"
 #include "observer/index_database.hpp"
+#include "storage/format.hpp"
 
 namespace tuvalo::observer {
 namespace {
@@ -23,6 +25,7 @@ constexpr size_t height_size = 6;
 constexpr size_t position_offset = 1 + sizeof(uint32_t) + prefix_size;
 constexpr const char* progress_key = "p";
 constexpr const char* backfill_key = "b";
+constexpr const char* early_history_key = "e";
 constexpr const char* market_key_prefix = "m";
 
 std::string make_epoch_key(char type, Epoch epoch) {
@@ -124,8 +127,9 @@ StorageResult<> TagIndex::write_backfill_height(protocol::Height height) {
   return database_->put_value(backfill_key, append_height({}, height));
 }
 
-StorageResult<> TagIndex::commit(ByteView progress, const OutputCounts& changed_counts) {
+StorageResult<> TagIndex::commit(ByteView progress, const OutputCounts& changed_counts, const crypto::MerkleAccumulator& early_history) {
   rocksdb::WriteBatch batch;
+  TUVALO_TRY(database_->check_status(batch.Put(early_history_key, to_text(encode(early_history)))));
   TUVALO_TRY(database_->check_status(batch.Put(progress_key, to_text(progress))));
   for (const auto& [epoch, count] : changed_counts) {
     std::string value;
@@ -133,6 +137,12 @@ StorageResult<> TagIndex::commit(ByteView progress, const OutputCounts& changed_
     TUVALO_TRY(database_->check_status(batch.Put(make_epoch_key('c', epoch), value)));
   }
   return database_->write_batch(batch, true);
+}
+
+StorageResult<crypto::MerkleAccumulator> TagIndex::read_early_history() const {
+  const std::optional<std::string> value = TUVALO_TRY(database_->read_value(early_history_key));
+  if (!value) return crypto::MerkleAccumulator();
+  return storage::decode_stored<crypto::MerkleAccumulator>(to_bytes(*value), "the tag index");
 }
 
 StorageResult<Bytes> TagIndex::read_progress() const {
@@ -188,6 +198,12 @@ StorageResult<> AddressIndex::add_outputs(const protocol::ResultHeader& header,
   }
   TUVALO_TRY(database_->check_status(batch.Put(progress_key, append_height({}, header.height))));
   return database_->write_batch(batch);
+}
+
+StorageResult<> AddressIndex::rewind() {
+  rocksdb::WriteBatch batch;
+  TUVALO_TRY(database_->check_status(batch.Put(progress_key, append_height({}, {}))));
+  return database_->write_batch(batch, true);
 }
 
 StorageResult<protocol::Height> AddressIndex::read_last_height() const {

@@ -39,8 +39,11 @@ class TagIndex {
   [[nodiscard]] StorageResult<std::optional<protocol::Height>> read_backfill_height() const;
   [[nodiscard]] StorageResult<> write_backfill_height(protocol::Height height);
 
-  // Makes `progress`, `changed_counts` and every added output durable.
-  [[nodiscard]] StorageResult<> commit(ByteView progress, const OutputCounts& changed_counts);
+  // Makes the arguments and every added output durable. `early_history` covers the heights from 1 on that were added
+  // below the checkpoint.
+  [[nodiscard]] StorageResult<> commit(ByteView progress, const OutputCounts& changed_counts,
+                                       const crypto::MerkleAccumulator& early_history = {});
+  [[nodiscard]] StorageResult<crypto::MerkleAccumulator> read_early_history() const;
   // Empty before the first commit.
   [[nodiscard]] StorageResult<Bytes> read_progress() const;
   [[nodiscard]] StorageResult<OutputCounts> read_output_counts() const;
@@ -67,6 +70,8 @@ class AddressIndex {
                                             std::span<const crypto::StealthOutput> outputs);
   // Zero before the first height is added.
   [[nodiscard]] StorageResult<protocol::Height> read_last_height() const;
+  // Durably sets the last height to zero, so that every height is added again.
+  [[nodiscard]] StorageResult<> rewind();
   // The heights of `epoch` that may hold `address`, of which only a prefix is stored.
   [[nodiscard]] StorageResult<std::vector<protocol::Height>> find_heights(protocol::Epoch epoch,
                                                                           const crypto::StealthAddress& address) const;

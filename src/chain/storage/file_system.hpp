@@ -43,6 +43,7 @@ class DirectoryLock {
 
 enum class OpenMode : uint8_t {
   existing,  // ErrorKind::missing if there is no such file
+  read_only,  // the same, without the permission to write
   create,    // creates the file if it is missing
   truncate,  // creates the file, or empties it
 };
@@ -64,6 +65,8 @@ class FileSystem {
   [[nodiscard]] virtual StorageResult<> remove_file(const Path& path) = 0;
   // Creates `directory` if needed. Fails, naming the directory and the holder, while another lock on it exists.
   [[nodiscard]] virtual StorageResult<std::unique_ptr<DirectoryLock>> lock_directory(const Path& directory) = 0;
+  // Lets every user read the file or directory, where the file system has permissions.
+  virtual void make_public(const Path& /*path*/) {}
 
   [[nodiscard]] StorageResult<Bytes> read_file(const Path& path);
   // After a power loss the file holds either its old contents or `bytes`; after a successful return, `bytes`.

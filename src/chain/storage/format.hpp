@@ -27,10 +27,12 @@ enum class FrameType : uint16_t {
   snapshot_hashes = 14,
   snapshot_votes = 15,
   retained_keys = 16,
-  first_update_height = 17,
+  first_kept_height = 17,
   finality_time = 18,
+  history_segment = 19,
 };
 inline constexpr uint16_t format_version = 1;
+inline constexpr size_t frame_header_size = 8;
 inline constexpr size_t frame_overhead_size = 16;
 
 uint64_t compute_checksum(ByteView bytes, uint64_t seed = 0);

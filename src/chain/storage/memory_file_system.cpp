@@ -202,7 +202,7 @@ MemoryFileSystem::~MemoryFileSystem() = default;
 
 StorageResult<FilePtr> MemoryFileSystem::open_file(const Path& path, OpenMode mode) {
   const std::lock_guard lock(disk_->mutex);
-  const bool must_exist = mode == OpenMode::existing;
+  const bool must_exist = mode == OpenMode::existing || mode == OpenMode::read_only;
   Directory* directory =
       TUVALO_TRY(disk_->find_directory(path.parent_path(), must_exist ? ErrorKind::missing : ErrorKind::fatal));
   const std::string name = path.filename();

@@ -94,6 +94,7 @@ class PosixFile final : public File, public DirectoryLock {
 class PosixFileSystem final : public FileSystem {
  public:
   StorageResult<FilePtr> open_file(const Path& path, OpenMode mode) override {
+    if (mode == OpenMode::read_only) return FilePtr(TUVALO_TRY(PosixFile::open(path, O_RDONLY)));
     const int flags = O_RDWR | (mode != OpenMode::existing ? O_CREAT : 0) | (mode == OpenMode::truncate ? O_TRUNC : 0);
     return FilePtr(TUVALO_TRY(PosixFile::open(path, flags)));
   }
@@ -136,6 +137,11 @@ class PosixFileSystem final : public FileSystem {
   StorageResult<> remove_file(const Path& path) override {
     if (::unlink(path.c_str()) != 0 && errno != ENOENT) return make_system_error("remove", path);
     return {};
+  }
+
+  void make_public(const Path& path) override {
+    std::error_code ignored;
+    ::chmod(path.c_str(), std::filesystem::is_directory(path, ignored) ? 0755 : 0644);
   }
 
   StorageResult<std::unique_ptr<DirectoryLock>> lock_directory(const Path& directory) override {

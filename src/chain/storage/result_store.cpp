@@ -20,6 +20,11 @@ using protocol::Height;
 // Indexed by ResultPart.
 constexpr std::array part_names{"blocks", "certificates", "outputs", "updates", "epochs", "output-paths"};
 
+constexpr std::string_view first_update_file_name = "first-update-height";
+constexpr std::string_view first_result_file_name = "first-result-height";
+constexpr std::array result_parts{ResultPart::block, ResultPart::certificate, ResultPart::outputs,
+                                  ResultPart::output_paths};
+
 // The heights that are durable. It is replaced after the records, so it never names an incomplete one.
 struct Manifest {
   uint32_t heights_per_file = 0;
@@ -121,6 +126,7 @@ struct ResultStore::State {
   std::vector<std::unique_ptr<HeightLog>> logs;
   UpdateIndexCache update_indexes;
   std::atomic<uint64_t> first_update_height = 1;
+  std::atomic<uint64_t> first_result_height = 1;
 
   HeightLog& get_log(ResultPart part) { return *logs[static_cast<size_t>(part)]; }
 
@@ -137,26 +143,29 @@ struct ResultStore::State {
     return log.forget_if_damaged(height, decode_stored<T>(record, log.get_path(height)));
   }
 
-  Path get_first_update_path() const { return options.directory / "first-update-height"; }
-
-  StorageResult<> save_first_update_height(uint64_t height) {
+  StorageResult<> save_first_height(std::string_view name, std::atomic<uint64_t>& first_height, uint64_t height) {
     TUVALO_TRY(
-        file_system.replace_file(get_first_update_path(), make_frame(FrameType::first_update_height, encode(height))));
-    first_update_height = height;
+        file_system.replace_file(options.directory / name, make_frame(FrameType::first_kept_height, encode(height))));
+    first_height = height;
     return {};
   }
 
-  StorageResult<> load_first_update_height() {
+  // Returns false if the file is missing or damaged.
+  StorageResult<bool> load_first_height(std::string_view name, std::atomic<uint64_t>& first_height) {
     const StorageResult<Bytes> payload =
-        read_framed_file(file_system, FrameType::first_update_height, get_first_update_path());
+        read_framed_file(file_system, FrameType::first_kept_height, options.directory / name);
     if (has_error(payload, ErrorKind::fatal)) return tl::unexpected(payload.error());
-    if (const Result<uint64_t> height = decode<uint64_t>(payload.value_or(Bytes()))) {
-      first_update_height = *height;
-      return {};
-    }
+    const Result<uint64_t> height = decode<uint64_t>(payload.value_or(Bytes()));
+    if (height) first_height = *height;
+    return height.has_value();
+  }
+
+  StorageResult<> load_first_update_height() {
+    if (TUVALO_TRY(load_first_height(first_update_file_name, first_update_height))) return {};
     // Pruning removes whole files, and a backfill rarely stops at the start of one.
     const uint64_t first_height = get_log(ResultPart::updates).get_heights().get_first().value_or(1);
-    return save_first_update_height(first_height % heights_per_file == 0 ? first_height : 1);
+    return save_first_height(first_update_file_name, first_update_height,
+                             first_height % heights_per_file == 0 ? first_height : 1);
   }
 
   StorageResult<> sync() {
@@ -189,7 +198,10 @@ StorageResult<std::unique_ptr<ResultStore>> ResultStore::open(FileSystem& file_s
     if (const std::optional<uint64_t> height = log.get_heights().get_last()) std::ignore = log.find_extent(*height);
   }
   if (options.key) TUVALO_TRY(state->load_first_update_height());
-  return std::unique_ptr<ResultStore>(new ResultStore(std::move(state)));
+  TUVALO_TRY(state->load_first_height(first_result_file_name, state->first_result_height));
+  std::unique_ptr<ResultStore> store(new ResultStore(std::move(state)));
+  TUVALO_TRY(store->prune_results(Height(0)));
+  return store;
 }
 
 StorageResult<> ResultStore::put_block(const StoredBlock& block) {
@@ -283,11 +295,26 @@ StorageResult<> ResultStore::prune_updates(const UpdateRetention& retention) {
   uint64_t height =
       std::min(std::max(budget_height, retention.first_useful_height.value), retention.first_required_height.value);
   height -= height % state_->heights_per_file;
-  if (height > state_->first_update_height) TUVALO_TRY(state_->save_first_update_height(height));
+  if (height > state_->first_update_height) TUVALO_TRY(state_->save_first_height(first_update_file_name, state_->first_update_height, height));
   return log.prune(state_->first_update_height);
 }
 
 Height ResultStore::get_first_update_height() const { return Height(state_->first_update_height); }
+
+StorageResult<> ResultStore::prune_results(Height first_kept_height) {
+  const uint64_t height = first_kept_height.value - first_kept_height.value % group_height_count;
+  // The height is durable before any removal, so a restart does not take the removed files for damage.
+  if (height > state_->first_result_height)
+    TUVALO_TRY(state_->save_first_height(first_result_file_name, state_->first_result_height, height));
+  if (state_->first_result_height == 1) return {};
+  for (const ResultPart part : result_parts) {
+    state_->get_log(part).forget_heights(0, state_->first_result_height - 1);
+    TUVALO_TRY(state_->get_log(part).prune(state_->first_result_height));
+  }
+  return {};
+}
+
+Height ResultStore::get_first_result_height() const { return Height(state_->first_result_height); }
 
 StorageResult<> ResultStore::put_epoch_proof(const protocol::EpochProof& proof) {
   return state_->get_log(ResultPart::epoch_proof).put_record(proof.info.epoch.value, encode(proof));
@@ -298,8 +325,7 @@ StorageResult<protocol::EpochProof> ResultStore::get_epoch_proof(protocol::Epoch
 }
 
 StorageResult<> ResultStore::verify_height(Height height) const {
-  for (const ResultPart part :
-       {ResultPart::block, ResultPart::certificate, ResultPart::outputs, ResultPart::output_paths}) {
+  for (const ResultPart part : result_parts) {
     const StorageResult<Bytes> record = state_->get_log(part).get_record(height.value);
     if (has_error(record, ErrorKind::fatal)) return tl::unexpected(record.error());
   }

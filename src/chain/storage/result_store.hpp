@@ -67,6 +67,9 @@ struct OutputWithPath {
   TUVALO_FIELDS(output, path)
 };
 
+// Results are archived and pruned by groups of this many heights. Group 0 starts at height 0, which has no result.
+inline constexpr uint64_t group_height_count = 1024;
+
 enum class ResultPart : uint8_t { block, certificate, outputs, updates, epoch_proof, output_paths };
 
 struct ResultStoreOptions {
@@ -122,6 +125,12 @@ class ResultStore {
   [[nodiscard]] StorageResult<> prune_updates(const UpdateRetention& retention);
   // Lower updates have been pruned. It never decreases, also across restarts.
   protocol::Height get_first_update_height() const;
+
+  // Removes the blocks, certificates and outputs of the groups below that of `first_kept_height`, or below an earlier
+  // call's. Epoch proofs stay. One thread calls it.
+  [[nodiscard]] StorageResult<> prune_results(protocol::Height first_kept_height);
+  // Lower results have been pruned. It never decreases, unless its file is lost.
+  protocol::Height get_first_result_height() const;
 
   [[nodiscard]] StorageResult<> put_epoch_proof(const protocol::EpochProof& proof);
   // The proof whose `info` describes `epoch`.

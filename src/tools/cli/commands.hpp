@@ -14,6 +14,7 @@ namespace tuvalo::cli {
 void add_demo_command(Command& root);
 void add_terminal_commands(Command& root);
 void add_node_commands(Command& root);
+void add_archive_commands(Command& root);
 void add_status_command(Command& root);
 void add_launch_commands(Command& root);
 void add_devnet_commands(Command& root);
@@ -38,6 +39,7 @@ inline constexpr std::array command_groups{
     add_key_commands,       //
     add_history_commands,   //
     add_node_commands,      //
+    add_archive_commands,   //
     add_status_command,     //
     add_launch_commands,    //
     add_staking_commands,   //

@@ -143,7 +143,7 @@ Result<Devnet> write_devnet(const CreateOptions& options, const Path& directory)
   const std::vector<net::Address> addresses = TUVALO_TRY(assign_ports(options, devnet.nodes));
   for (const Node& node : devnet.nodes) TUVALO_TRY(create_keys(devnet, node));
   devnet.genesis = TUVALO_TRY(launch_chain(options, devnet, stakes, addresses));
-  TUVALO_TRY(write_configs(devnet, addresses));
+  TUVALO_TRY(write_configs(devnet, addresses, options.has_archive));
   for (const Node& node : devnet.nodes) TUVALO_TRY(apply_settings(devnet, node, options.settings));
   TUVALO_TRY(write_manifest(devnet));
   return devnet;

@@ -31,6 +31,7 @@ struct CreateOptions {
   // "KEY=VALUE" for the chain file, and as for apply_settings().
   std::vector<std::string> chain_settings;
   std::vector<std::string> settings;
+  bool has_archive = false;
 };
 
 // Leaves nothing behind if it fails.

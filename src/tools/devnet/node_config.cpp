@@ -61,7 +61,8 @@ void set_urls(Node& node, const net::Address& first_address) {
   node.operator_url = "http://" + format_address(first_address, operator_port_offset);
 }
 
-Result<> write_configs(const Devnet& devnet, const std::vector<net::Address>& addresses) {
+Result<> write_configs(const Devnet& devnet, const std::vector<net::Address>& addresses, bool has_archive) {
+  if (has_archive) TUVALO_TRY(storage::get_posix_file_system().create_directory(devnet.directory / "archive"));
   const size_t verifiers_per_validator = devnet.get_nodes(Role::verifier).size() / devnet.genesis.validators.size();
   std::vector<std::string> texts;
   for (const Node& node : devnet.nodes) {
@@ -83,6 +84,8 @@ Result<> write_configs(const Devnet& devnet, const std::vector<net::Address>& ad
     }
   }
   for (size_t index = 0; index < texts.size(); ++index) {
+    if (has_archive && devnet.nodes[index].role != Role::verifier)
+      texts[index] += "\n[[archives]]\ndirectory = \"../archive\"\n";
     TUVALO_TRY(launch::create_text_file(devnet.get_config_path(devnet.nodes[index]), texts[index]));
   }
   return {};

@@ -10,8 +10,9 @@ namespace tuvalo::devnet {
 size_t get_port_count(Role role);
 void set_urls(Node& node, const net::Address& first_address);
 
-// `addresses` holds the first address of each of devnet.nodes.
-[[nodiscard]] Result<> write_configs(const Devnet& devnet, const std::vector<net::Address>& addresses);
+// `addresses` holds the first address of each of devnet.nodes. With `has_archive`, the nodes share the directory
+// "archive", which it creates.
+[[nodiscard]] Result<> write_configs(const Devnet& devnet, const std::vector<net::Address>& addresses, bool has_archive);
 
 // A setting is "KEY=VALUE" for validators, or "ROLE:KEY=VALUE". Those for the node's role are written to its file,
 // unless the node would refuse the result.

@@ -18,6 +18,10 @@ Archive::Archive(Context& context, storage::SafetyFile signed_results_file, Heig
 
 void Archive::store_block(const ExecutedBlockPtr& block, const ResultCertificate& certificate) {
   ++backlog_block_count_;
+  if (!block->settler_encoding.empty()) {
+    const std::lock_guard lock(history_mutex_);
+    snapshot_history_ = decode<execution::Settler>(block->settler_encoding).value().get_history();
+  }
   context_.run_task(
       context_.runners.archive,
       [this, block, certificate] {
@@ -87,14 +91,23 @@ void Archive::maintain(Height snapshot_height, bool is_urgent) {
   if (std::exchange(has_unsaved_signatures_, false)) signed_results = encode(signed_results_);
   context_.run_task(
       context_.runners.archive,
-      [this, block = stored_block_, snapshot_height, signed_results = std::move(signed_results)] {
-        return context_.check_write(sync_and_prune(block, snapshot_height, signed_results));
+      [this, block = stored_block_, snapshot_height, signed_results = std::move(signed_results),
+       first_kept_height = context_.archived.first_kept_height] {
+        return context_.check_write(sync_and_prune(block, snapshot_height, signed_results, first_kept_height));
       },
       [this](bool /*is_written*/) { --maintenance_task_count_; });
 }
 
+Height Archive::find_first_needed_height(Height height) const {
+  const std::vector<Height> snapshot_heights = context_.snapshots->get_complete_heights();
+  if (snapshot_heights.empty()) return Height(0);
+  // find_block_of_round() reads up to twice as far back as the block that it finds.
+  const uint64_t evidence_block_count = 2 * (height - std::min(height, first_leaf_height_)).value + 1;
+  return std::min(std::ranges::min(snapshot_heights), height - std::min(height.value, evidence_block_count));
+}
+
 StorageResult<> Archive::sync_and_prune(const BlockPtr& stored_block, Height snapshot_height,
-                                        const std::optional<Bytes>& signed_results) {
+                                        const std::optional<Bytes>& signed_results, Height first_kept_height) {
   if (signed_results) TUVALO_TRY(signed_results_file_.write(*signed_results));
   TUVALO_TRY(context_.log->sync());
   TUVALO_TRY(context_.leaves->sync());
@@ -103,6 +116,7 @@ StorageResult<> Archive::sync_and_prune(const BlockPtr& stored_block, Height sna
   if (stored_block != nullptr) {
     context_.log->release(*stored_block);
     const Height height = stored_block->height;
+    TUVALO_TRY(context_.results->prune_results(std::min(first_kept_height, find_first_needed_height(height))));
     TUVALO_TRY(context_.results->prune_updates(
         {.max_bytes = context_.options.max_update_bytes,
          .first_useful_height = context_.get_first_useful_update_height(height),

@@ -17,6 +17,11 @@ class Archive {
   void store_epoch_proof(const protocol::EpochProof& proof);
   size_t get_backlog_block_count() const { return backlog_block_count_; }
   protocol::Height get_stored_height() const { return stored_height_; }
+  // See Ledger::get_snapshot_history().
+  std::optional<crypto::MerkleAccumulator> get_snapshot_history() const {
+    const std::lock_guard lock(history_mutex_);
+    return snapshot_history_;
+  }
 
   // Whether the block was stored before the restart and has not been read yet.
   bool is_replayable(protocol::Height height) const { return replayable_heights_.contains(height.value); }
@@ -32,7 +37,10 @@ class Archive {
  private:
   storage::StorageResult<> store_leaves(const ExecutedBlock& block);
   storage::StorageResult<> sync_and_prune(const protocol::BlockPtr& stored_block, protocol::Height snapshot_height,
-                                          const std::optional<Bytes>& signed_results);
+                                          const std::optional<Bytes>& signed_results,
+                                          protocol::Height first_kept_height);
+  // The lowest height that a replay or a search for evidence can read, when `height` is the newest stored.
+  protocol::Height find_first_needed_height(protocol::Height height) const;
 
   Context& context_;
   storage::SafetyFile signed_results_file_;  // belongs to the archive runner
@@ -47,6 +55,9 @@ class Archive {
   bool is_replaying_ = false;
   Instant maintain_at_{};
   size_t maintenance_task_count_ = 0;
+
+  mutable std::mutex history_mutex_;
+  std::optional<crypto::MerkleAccumulator> snapshot_history_;
 };
 
 }  // namespace tuvalo::ledger

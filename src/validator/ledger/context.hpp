@@ -30,6 +30,7 @@ struct Context : LedgerEnvironment {
   bool has_found_fork = false;
   std::unique_ptr<storage::DirectoryLock> log_lock;  // null if the log is in the data directory itself
   std::unique_ptr<storage::LeafStore> leaves;
+  ArchivedHistory archived{};
 
   // Runs `work` on `runner`, then passes its result to `on_done` on the core runner.
   template <class Runner, class Work, class OnDone>
@@ -63,9 +64,10 @@ struct Context : LedgerEnvironment {
   void send_messages(catch_up::Outbox outbox);
 
   std::optional<Member> find_member(const protocol::Committee& committee) const;
-  // The first of the `update_retention_blocks` heights that end at `height`. Thread-safe.
+  // The first of the `update_retention_blocks` heights that end at `height`. An update is served with its certificate,
+  // so those of pruned results are useless too. Thread-safe.
   protocol::Height get_first_useful_update_height(protocol::Height height) const {
-    return height - std::min(height.value, options.update_retention_blocks) + 1;
+    return std::max(height - std::min(height.value, options.update_retention_blocks) + 1, results->get_first_result_height());
   }
 };
 

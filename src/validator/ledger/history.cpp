@@ -68,10 +68,11 @@ bool check_stored_root(Context& context, const TrustedRoot& expected, const Resu
 }
 
 template <class Part>
-std::vector<Part> decode_parts(const FetchedHistory& fetched) {
+std::vector<Part> decode_parts(const Context& context, const FetchedHistory& fetched) {
+  const uint64_t kept_count = (fetched.request.last_height + 1 - context.results->get_first_result_height()).value;
   Decoder decoder(fetched.encoding);
   std::vector<Part> parts;
-  while (parts.size() < fetched.request.height_count && !decoder.get_remaining().empty()) {
+  while (parts.size() < std::min<uint64_t>(fetched.request.height_count, kept_count) && !decoder.get_remaining().empty()) {
     auto part = decoder.read<Part>();
     if (decoder.is_valid()) parts.push_back(std::move(part));
   }
@@ -95,7 +96,7 @@ size_t count_valid_heights(Context& context, Height last_height, size_t count,
 
 HistoryCheck store_fetched_results(Context& context, const FetchedHistory& fetched, const TrustedRoot& newest,
                                    const CommitteeChain& committees, HistoryVotes& votes) {
-  auto histories = decode_parts<HeightHistory>(fetched);
+  auto histories = decode_parts<HeightHistory>(context, fetched);
   std::optional<TrustedRoot> last = find_trusted_root(context, fetched.request.last_height, newest);
   if (!last) {
     if (!fetched.peer || histories.empty()) return {};
@@ -124,7 +125,7 @@ HistoryCheck store_fetched_updates(Context& context, const FetchedHistory& fetch
                                    const execution::KeyRing& keys, HistoryVotes& votes) {
   const Height last_height = fetched.request.last_height;
   if (last_height < context.results->get_first_update_height()) return {.is_pruned = true};
-  const auto parts = decode_parts<std::vector<StoredUpdate>>(fetched);
+  const auto parts = decode_parts<std::vector<StoredUpdate>>(context, fetched);
   std::vector<Hash> unproven_digests(parts.size());  // zero for a height that is proven
   const size_t valid_count = count_valid_heights(context, last_height, parts.size(), [&](size_t index) -> Result<> {
     const ResultCertificate certificate = TUVALO_TRY(context.results->get_certificate(last_height - index));
@@ -231,6 +232,7 @@ Result<> check_history(const HeightHistory& history, const TrustedRoot& expected
 HistoryCheck store_fetched_history(Context& context, const FetchedHistory& fetched, const TrustedRoot& newest,
                                    const CommitteeChain& committees, const execution::KeyRing& keys,
                                    HistoryVotes& votes) {
+  if (fetched.request.last_height < context.results->get_first_result_height()) return {.is_pruned = true};
   if (fetched.request.part == HistoryPart::updates)
     return store_fetched_updates(context, fetched, committees.get_newest(), keys, votes);
   return store_fetched_results(context, fetched, newest, committees, votes);
@@ -269,7 +271,7 @@ std::vector<HistoryGap> find_history_gaps(const storage::ResultStore& store, Hei
     for (const HeightRange range : find_absent_ranges(update_heights, retained))
       gaps.push_back({range, HistoryPart::updates});
   }
-  for (const HeightRange range : find_absent_ranges(result_heights, {Height(1), last_height}))
+  for (const HeightRange range : find_absent_ranges(result_heights, {store.get_first_result_height(), last_height}))
     gaps.push_back({range, HistoryPart::results});
   return gaps;
 }

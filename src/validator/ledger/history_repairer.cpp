@@ -59,7 +59,7 @@ void HistoryRepairer::scan_store(const TrustedRoot& newest) {
   const bool starts_pass = backfill_.is_idle();
   // An operator may erase a peer's copy as soon as the status says that this one is complete.
   const bool needs_sync = starts_pass && std::exchange(has_pass_stored_heights_, false);
-  if (scrub_height_ == Height(0)) scrub_height_ = newest.height;
+  if (scrub_height_ < context_.results->get_first_result_height()) scrub_height_ = newest.height;
   const HeightRange scrubbed{scrub_height_ - std::min(scrub_height_.value, scrub_height_count) + 1, scrub_height_};
   scrub_height_ = scrubbed.first - 1;
   save_lost_gaps();
@@ -84,17 +84,19 @@ void HistoryRepairer::scan_store(const TrustedRoot& newest) {
 }
 
 void HistoryRepairer::on_scanned(const TrustedRoot& newest, Scan scan, bool starts_pass) {
-  HistoryStatus status{Height(1), scan.first_update_height, 0, has_pass_stored_heights_};
+  HistoryStatus status{context_.results->get_first_result_height(), scan.first_update_height, 0, has_pass_stored_heights_};
+  bool has_fillable_gap = false;
   for (const HistoryGap& gap : scan.gaps) {
-    if (gap.part == HistoryPart::results) status.start_height = gap.last + 1;
+    if (gap.part == HistoryPart::results) status.start_height = std::max(status.start_height, gap.last + 1);
     status.update_start_height = std::max(status.update_start_height, gap.last + 1);
     const bool is_lost = backfill_.is_lost(gap);
     const bool is_pruned_everywhere = is_lost && gap.part == HistoryPart::updates &&
                                       gap.last < scan.oldest_update_height && !backfill_.has_unconfirmed_reply(gap);
     if (!is_pruned_everywhere) status.missing_block_count += (gap.last - gap.first).value + 1;
-    status.is_backfilling |= !is_lost;
+    status.is_backfilling |= !is_lost && gap.last > context_.archived.last_height;
+    has_fillable_gap |= !is_lost;
   }
-  if (status_.is_backfilling && !status.is_backfilling && status_.missing_block_count > 0) {
+  if (status_.is_backfilling && !status.is_backfilling && status_.missing_block_count > 0 && !has_fillable_gap) {
     spdlog::log(status.missing_block_count == 0 ? spdlog::level::info : spdlog::level::err,
                 "backfill has ended; {} heights are missing on every validator", status.missing_block_count);
   }
@@ -119,14 +121,17 @@ void HistoryRepairer::on_reply(ValidatorIndex peer, const HistoryReply& reply) {
 
 void HistoryRepairer::store_history(FetchedHistory fetched) {
   const std::optional<ValidatorIndex> peer = fetched.peer;
+  const bool is_archived = fetched.request.last_height <= context_.archived.last_height;
   context_.run_task(
       context_.runners.archive,
       [this, fetched = std::move(fetched), root = pass_root_, committees = context_.committees, keys = keys_] {
         return store_fetched_history(context_, fetched, root, committees, keys, votes_);
       },
-      [this, peer](HistoryCheck check) {
+      [this, peer, is_archived](HistoryCheck check) {
         context_.counters.backfilled_height_count += check.stored_height_count;
-        has_pass_stored_heights_ |= check.stored_height_count > 0;
+        has_pass_stored_heights_ |= check.stored_height_count > 0 && !is_archived;
+        // The rest of an archived gap waits for a later pass while heights that no archive holds are missing.
+        check.is_pruned |= is_archived && status_.is_backfilling && check.stored_height_count > 0;
         if (peer) backfill_.on_history_checked(*peer, check, context_.clock.get_now());
         request_missing();
       });

@@ -5,12 +5,18 @@
 
 namespace tuvalo::ledger {
 
+// What the operator's archives have shown. segments::Archiver finds it.
+struct ArchivedHistory {
+  protocol::Height last_height;        // gaps up to it are still backfilled, but do not count for `is_backfilling`
+  protocol::Height first_kept_height;  // lower results are pruned, unless a replay or evidence can need them
+};
+
 struct HistoryStatus {
   // Every block, certificate and output from this height on is stored. Both are zero before the first scan.
   protocol::Height start_height;
   protocol::Height update_start_height;  // the same for account updates
   uint64_t missing_block_count = 0;      // heights that lack results, or updates that are not pruned everywhere
-  // False once everything that any other validator may hold is durable here.
+  // False once everything that any other validator may hold is durable here or archived.
   bool is_backfilling = true;
 };
 

@@ -18,7 +18,7 @@ namespace {
 std::optional<EpochProof> find_proof_in_blocks(const storage::ResultStore& results, Epoch epoch) {
   std::optional<EpochProof> proof;
   uint64_t end = results.get_heights(storage::ResultPart::block).get_last().value_or(0) + 1;
-  for (uint64_t begin = 1; begin < end;) {
+  for (uint64_t begin = results.get_first_result_height().value; begin < end;) {
     const uint64_t middle = std::midpoint(begin, end);
     const auto stored = results.get_block(Height(middle));
     if (!stored) return std::nullopt;
@@ -167,6 +167,7 @@ void Ledger::add_history(Height last_height, Bytes encoding) {
   service_->get_history_repairer().store_history(
       {{HistoryPart::results, last_height, max_history_height_count}, std::move(encoding)});
 }
+void Ledger::set_archived_history(const ArchivedHistory& archived) { service_->get_context().archived = archived; }
 void Ledger::retry_collection() { service_->schedule_advance(); }
 void Ledger::set_key_ring(execution::KeyRing keys) { service_->set_key_ring(std::move(keys)); }
 void Ledger::request_epoch_proofs(ValidatorIndex peer) { service_->request_epoch_proofs(peer); }
@@ -219,6 +220,9 @@ void Ledger::read_update_heights(std::vector<AccountId> accounts, Height height,
 
 LedgerStatus Ledger::get_status() const { return service_->get_status(); }
 const LedgerCounters& Ledger::get_counters() const { return service_->get_context().counters; }
+std::optional<crypto::MerkleAccumulator> Ledger::get_snapshot_history() const {
+  return service_->get_archive().get_snapshot_history();
+}
 const storage::ResultStore& Ledger::get_result_store() const { return *service_->get_context().results; }
 const storage::BatchLog& Ledger::get_batch_log() const { return *service_->get_context().log; }
 const storage::LeafStore& Ledger::get_leaf_store() const { return *service_->get_context().leaves; }

@@ -110,6 +110,7 @@ class Ledger {
   bool is_peer_cleared(protocol::ValidatorIndex peer);
   // Takes untrusted, encoded HeightHistory values from `last_height` downwards, for a gap that ends there.
   void add_history(protocol::Height last_height, Bytes encoding);
+  void set_archived_history(const ArchivedHistory& archived);
   // For a contradiction that consensus found. `other_block` is of `height` or of the next.
   void stop_at_fork(protocol::Height height, const protocol::Hash& own_hash,
                     const protocol::Hashed<protocol::Block>& other_block);
@@ -149,6 +150,8 @@ class Ledger {
 
   LedgerStatus get_status() const;
   const LedgerCounters& get_counters() const;
+  // The accumulator over the results up to the last snapshot height that was certified since the start. Thread-safe.
+  std::optional<crypto::MerkleAccumulator> get_snapshot_history() const;
   // Thread-safe; read them on the archive runner. They hold only certified heights.
   const storage::ResultStore& get_result_store() const;
   const storage::BatchLog& get_batch_log() const;

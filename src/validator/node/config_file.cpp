@@ -81,6 +81,8 @@ void bind_validator(TomlSchema& schema, ValidatorConfig& config, ValidatorFiles&
   schema.bind("max_body_bytes", config.max_body_bytes, int64_t{1} << 20);
   schema.bind("max_update_bytes", config.max_update_bytes, int64_t{1} << 20);
   schema.bind("update_retention_blocks", config.update_retention_blocks, ledger::min_update_retention_blocks);
+  schema.bind("history_retention_blocks", config.history_retention_blocks, storage::group_height_count);
+  segments::bind_archives(schema, config.archives);
   schema.bind("max_served_bytes_per_second", config.max_served_bytes_per_second, min_served_bytes_per_second);
   schema.bind_table("listen", [&](TomlSchema& table) {
     table.require("peer", config.listen.peer);
@@ -124,6 +126,12 @@ Result<ValidatorConfig> read_validator_config(const Path& path) {
   if (config.bootstrap_url) {
     const auto url = net::parse_url(*config.bootstrap_url);
     if (!url) return make_error("{}: bootstrap_url: {}", path.string(), url.error().message);
+  }
+  if (const Result<> checked = segments::check_archives(config.archives); !checked)
+    return make_error("{}: {}", path.string(), checked.error().message);
+  for (const segments::ArchiveLocation& archive : config.archives) {
+    if (!archive.directory.empty() && is_inside(archive.directory, config.data_directory))
+      return make_error("{}: the archive {} is inside data_directory", path.string(), archive.directory.string());
   }
   if (config.lanes.fetch_delay <= config.deferral_interval) {
     return make_error("{}: lanes.fetch_delay_ms must exceed deferral_interval_ms", path.string());

@@ -13,6 +13,7 @@
 #include "ledger/history.hpp"
 #include "net/system_runtime.hpp"
 #include "node/consensus_service.hpp"
+#include "node/history_keeper.hpp"
 #include "node/validator_http.hpp"
 
 namespace tuvalo::node {
@@ -132,12 +133,15 @@ Result<> run_validator(const ValidatorConfig& config) {
       {runtime, storage::get_posix_file_system(), crypto::get_system_random(), fail, {}, {}, api::read_boot_id(), [&] {
          return read_location(config.data_directory);
        }});
+  std::optional<HistoryKeeper> history_keeper;
   std::optional<ValidatorHttp> http;
   validator->start()
-      .and_then([&] {
+      .and_then([&] { return protocol::create_genesis_committee(config.genesis); })
+      .and_then([&](const protocol::CommitteePtr& genesis_committee) {
+        history_keeper.emplace(config, genesis_committee, *validator, runtime.get_clock());
         return http
             .emplace(config, *validator, runtime.create_pool("reads", read_thread_count, net::Priority::normal),
-                     runtime.create_pool("reads", 1, net::Priority::normal))
+                     runtime.create_pool("reads", 1, net::Priority::normal), [&] { return history_keeper->format_metrics(); })
             .start();
       })
       .map_error(fail);

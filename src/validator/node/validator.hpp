@@ -67,6 +67,8 @@ class Validator {
   virtual void format_metrics(Audience audience, std::function<void(std::string)> on_done) = 0;
   // `read` gets the newest certified state, or null while no state is loaded.
   virtual void read_state(std::function<void(const execution::State*)> read) = 0;
+  // See Ledger::get_snapshot_history().
+  virtual std::optional<crypto::MerkleAccumulator> get_snapshot_history() const = 0;
   // They hold only certified heights.
   virtual const storage::ResultStore& get_result_store() const = 0;
   virtual const storage::BatchLog& get_batch_log() const = 0;
@@ -88,6 +90,7 @@ class Validator {
   virtual std::set<std::string> take_epoch_proof_sources() = 0;
   // See Ledger::add_history().
   virtual void add_history(protocol::Height last_height, Bytes encoding) = 0;
+  virtual void set_archived_history(ledger::ArchivedHistory archived) = 0;
 };
 
 std::unique_ptr<Validator> create_validator(ValidatorConfig config, ValidatorEnvironment environment);

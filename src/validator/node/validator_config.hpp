@@ -8,6 +8,7 @@
 #include "ledger/ledger.hpp"
 #include "node/check_dispatcher.hpp"
 #include "protocol/genesis.hpp"
+#include "segments/archive_location.hpp"
 #include "verification/scheduler.hpp"
 
 namespace tuvalo::node {
@@ -48,6 +49,8 @@ struct ValidatorConfig {
   uint64_t max_update_bytes = ledger::LedgerOptions().max_update_bytes;
   uint64_t update_retention_blocks = ledger::LedgerOptions().update_retention_blocks;
   uint64_t max_served_bytes_per_second = ledger::LedgerOptions().max_served_bytes_per_second;
+  uint64_t history_retention_blocks = uint64_t{14} * 24 * 3600 * 20;  // 14 days of blocks of 50 ms
+  std::vector<segments::ArchiveLocation> archives;                    // without one, no history is pruned
 
   launch::LogLevel log_level;
 

@@ -19,12 +19,18 @@ api::ChainTip get_tip(const Validator& validator) {
 }  // namespace
 
 ValidatorHttp::ValidatorHttp(const ValidatorConfig& config, Validator& validator, WorkerPool& pool,
-                             WorkerPool& state_pool)
+                             WorkerPool& state_pool, std::function<std::string()> format_host_metrics)
     : config_(config),
       validator_(validator),
       api_({config.genesis, validator.get_result_store(), validator.get_batch_log(),
-            [&validator] { return get_tip(validator); }, pool}),
-      state_endpoints_(validator, api_, state_pool) {}
+            [&validator] { return get_tip(validator); }, pool, segments::get_public_urls(config.archives)}),
+      state_endpoints_(validator, api_, state_pool),
+      format_host_metrics_(std::move(format_host_metrics)) {
+  api_.add_route("GET", "/v1/raw/newest-history", {}, [&validator](const auto&) -> api::HttpResult {
+    if (const auto history = validator.get_snapshot_history()) return api::make_binary_response(*history);
+    return tl::unexpected(api::HttpError(503, "this validator has not reached a snapshot height since its start"));
+  });
+}
 
 Result<> ValidatorHttp::start() {
   net::HttpServerOptions options{.address = config_.listen.http,
@@ -60,6 +66,7 @@ net::HttpResponse ValidatorHttp::make_status_response(bool is_health_check) cons
                                   {"is_deposit_queue_lost", status.is_deposit_queue_lost},
                                   {"is_backfilling", status.history.is_backfilling},
                                   {"history_start_height", status.history.start_height.value},
+                                  {"first_height", validator_.get_result_store().get_first_result_height().value},
                                   {"update_start_height", status.history.update_start_height.value},
                                   {"missing_history_blocks", status.history.missing_block_count}},
                                  is_health_check && !is_healthy ? 503 : 200);
@@ -79,7 +86,7 @@ bool ValidatorHttp::handle_monitoring_request(const net::HttpRequest& request, c
   }
   const bool is_operator = audience == Audience::operator_only;
   const auto reply = [this, responder,
-                      suffix = is_operator ? feed_health_.format_metrics() : ""](const std::string& text) {
+                      suffix = is_operator ? feed_health_.format_metrics() + format_host_metrics_() : ""](const std::string& text) {
     responder->reply(api_.add_tip_headers({200, "text/plain; version=0.0.4", text + suffix}));
   };
   MetricsCache& metrics = is_operator ? operator_metrics_ : public_metrics_;

@@ -13,7 +13,9 @@ namespace tuvalo::node {
 class ValidatorHttp {
  public:
   // `validator` must have started. `state_pool` is separate, so that readers of history delay no feeder or vote.
-  ValidatorHttp(const ValidatorConfig& config, Validator& validator, WorkerPool& pool, WorkerPool& state_pool);
+  // The operator's listener appends the text of `format_host_metrics`, which is thread-safe, to the metrics.
+  ValidatorHttp(const ValidatorConfig& config, Validator& validator, WorkerPool& pool, WorkerPool& state_pool,
+                std::function<std::string()> format_host_metrics = [] { return std::string(); });
 
   [[nodiscard]] Result<> start();
   // Needs no start().
@@ -33,6 +35,7 @@ class ValidatorHttp {
   Validator& validator_;
   api::PublicApi api_;
   StateEndpoints state_endpoints_;
+  std::function<std::string()> format_host_metrics_;
   FeedHealth feed_health_;
   MetricsCache public_metrics_{validator_, Audience::everyone};
   MetricsCache operator_metrics_{validator_, Audience::operator_only};

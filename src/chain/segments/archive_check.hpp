@@ -1,0 +1,34 @@
+// Verifies and copies whole archives, from the genesis on, with one segment in memory at a time.
+#pragma once
+
+#include "segments/segment_archive.hpp"
+
+namespace tuvalo::segments {
+
+// Reads an archive's segments in order from the genesis, and checks that each extends the one before.
+class ArchiveCursor {
+ public:
+  explicit ArchiveCursor(protocol::CommitteePtr genesis_committee)
+      : committee_(std::move(genesis_committee)), last_root_(committee_->get_chain_id()) {}
+
+  // Advances only on success, so another archive can be tried.
+  [[nodiscard]] StorageResult<Segment> read_next(SegmentArchive& archive, WorkerPool& pool);
+
+  protocol::Height get_last_height() const { return last_height_; }
+  const protocol::Hash& get_last_root() const { return last_root_; }
+
+ private:
+  protocol::CommitteePtr committee_;
+  protocol::Hash last_root_;
+  protocol::Height last_height_;
+};
+
+// Advances `cursor` to the archive's end. Fails if the archive is empty, or has a segment above a missing one.
+[[nodiscard]] Result<> verify_archive(ArchiveCursor& cursor, SegmentArchive& archive, WorkerPool& pool);
+// The same for `destination`, whose missing and damaged segments are taken from `source`. Returns their count.
+[[nodiscard]] Result<uint64_t> copy_archive(ArchiveCursor& cursor, SegmentArchive& source, SegmentArchive& destination,
+                                            WorkerPool& pool);
+// Fails unless the node's history continues from the cursor's, with no height between them.
+[[nodiscard]] Result<> check_against_node(const ArchiveCursor& cursor, api::ApiClient& node);
+
+}  // namespace tuvalo::segments

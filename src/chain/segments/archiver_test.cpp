@@ -1,0 +1,210 @@
+#include <gmock/gmock.h>
+
+#include "segments/archive_check.hpp"
+#include "segments/segments_testing.hpp"
+
+namespace tuvalo::segments {
+namespace {
+
+using protocol::Height;
+using storage::ResultPart;
+using testing::HasSubstr;
+
+constexpr uint64_t retention_blocks = 1024;
+
+class ArchiverTest : public testing::Test {
+ protected:
+  ArchiverTest() {
+    extend_chain(chain_, 4200);
+    for (const char* directory : {"/first", "/second"}) require_value(disk_.create_directory(directory));
+  }
+
+  SegmentArchive open_directory(const std::string& directory) { return {disk_, {directory}}; }
+
+  // A plain file server of `directory`.
+  SegmentArchive open_server(const std::string& directory) {
+    return {"http://archive", [this, directory](auto, std::string_view target, auto) -> Result<net::HttpResponse> {
+              const auto file = disk_.read_file(directory + std::string(target));
+              return file ? net::HttpResponse{200, "", std::string(to_text(*file))} : net::HttpResponse{404};
+            }};
+  }
+
+  ArchiverProgress run(std::vector<SegmentArchive> archives, uint64_t retention = retention_blocks) {
+    Archiver archiver(get_genesis_committee(chain_), *chain_.results, std::move(archives), retention);
+    return run_archiver(archiver, chain_.get_height());
+  }
+
+  // The last verified height, or the error.
+  std::string verify(SegmentArchive archive) {
+    ArchiveCursor cursor(get_genesis_committee(chain_));
+    const Result<> verified = verify_archive(cursor, archive, chain_.pool);
+    return verified ? fmt::to_string(cursor.get_last_height()) : verified.error().message;
+  }
+
+  static std::string get_path(const std::string& directory, uint64_t height) {
+    return directory + "/" + format_segment_path(Height(height));
+  }
+
+  // The file has a valid checksum and valid headers.
+  void forge_output(const std::string& directory, uint64_t height) {
+    SegmentArchive archive = open_directory(directory);
+    Segment segment = require_value(archive.read_segment(chain_.chain_id, Height(height)));
+    segment.results[7].outputs[0].sealed_note[0] ^= 1;
+    require_value(archive.write_segment(std::move(segment)));
+  }
+
+  api::ServedChain chain_;
+  storage::MemoryFileSystem disk_;
+};
+
+TEST_F(ArchiverTest, PrunesNothingWithoutAnArchive) { EXPECT_EQ(run({}).first_kept_height, Height(1)); }
+
+TEST_F(ArchiverTest, ArchivesCompleteGroupsAndKeepsTheRetention) {
+  const ArchiverProgress progress = run({open_directory("/first"), open_directory("/second")});
+  EXPECT_EQ(progress.archived_height, Height(4095));
+  EXPECT_EQ(progress.first_kept_height, Height(3072));
+  EXPECT_EQ(progress.error_count, 0);
+  EXPECT_EQ(verify(open_directory("/second")), "4095");
+  EXPECT_EQ(verify(open_server("/first")), "4095");
+  EXPECT_EQ(run({open_directory("/first")}, 4200 - 2048 + 1).first_kept_height, Height(2048));
+  EXPECT_EQ(run({open_directory("/first")}, 4200 - 2048 + 2).first_kept_height, Height(1024));
+}
+
+TEST_F(ArchiverTest, KeepsWhatAnyArchiveLacksDamagesOrForges) {
+  run({open_directory("/second")});
+  const auto find_first_kept = [&] { return run({open_directory("/first"), open_server("/second")}).first_kept_height; };
+  EXPECT_EQ(find_first_kept(), Height(3072));
+  forge_output("/second", 2048);
+  EXPECT_EQ(find_first_kept(), Height(2048));
+  EXPECT_THAT(verify(open_server("/second")), HasSubstr("the outputs of height 2055 do not match"));
+  require_value(disk_.replace_file(get_path("/second", 1024), require_value(disk_.read_file(get_path("/first", 1)))));
+  EXPECT_EQ(find_first_kept(), Height(1024));
+  require_value(disk_.remove_file(get_path("/second", 1024)));
+  EXPECT_EQ(find_first_kept(), Height(1024));
+  EXPECT_THAT(verify(open_server("/second")), HasSubstr("has a gap"));
+  EXPECT_THAT(verify(open_directory("/second")), HasSubstr("has a gap"));
+  storage::flip_bit(disk_, get_path("/second", 1), 5000);
+  EXPECT_EQ(find_first_kept(), Height(1));
+}
+
+TEST_F(ArchiverTest, RepairsADirectoryBeforeItPrunes) {
+  run({open_directory("/first")}, 100'000);
+  storage::flip_bit(disk_, get_path("/first", 1), 5000);
+  require_value(disk_.remove_file(get_path("/first", 1024)));
+  forge_output("/first", 2048);
+  EXPECT_EQ(run({open_directory("/first")}).first_kept_height, Height(3072));
+  EXPECT_EQ(verify(open_directory("/first")), "4095");
+}
+
+TEST_F(ArchiverTest, LeavesAnAbsentDirectoryAndAnotherChainsArchiveAlone) {
+  EXPECT_EQ(run({open_directory("/unmounted")}).first_kept_height, Height(1));
+  api::ServedChain other("other");
+  extend_chain(other, 1100);
+  archive_and_prune(other, disk_, "/first", retention_blocks);
+  const Bytes file = require_value(disk_.read_file(get_path("/first", 1)));
+  const ArchiverProgress progress = run({open_directory("/first")});
+  EXPECT_EQ(progress.first_kept_height, Height(1));
+  EXPECT_GT(progress.error_count, 0);
+  EXPECT_THAT(disk_.get_paths(), testing::ElementsAre(get_path("/first", 1)));
+  EXPECT_EQ(require_value(disk_.read_file(get_path("/first", 1))), file);
+}
+
+TEST_F(ArchiverTest, AnEmptyDiskSkipsOnlyWhatTheArchiveReaches) {
+  run({open_directory("/first")});
+  storage::MemoryFileSystem new_disk;
+  const auto store = require_value(storage::ResultStore::open(new_disk, {"/results"}));
+  for (protocol::Epoch epoch(1); epoch <= chain_.committee->get_epoch(); ++epoch)
+    require_value(store->put_epoch_proof(require_value(chain_.results->get_epoch_proof(epoch))));
+  require_value(store->put_certificate(require_value(chain_.results->get_certificate(Height(4200)))));
+  const auto find_first_kept = [&](SegmentArchive archive) {
+    Archiver archiver(get_genesis_committee(chain_), *store, {std::move(archive)}, retention_blocks);
+    return run_archiver(archiver, Height(4200)).first_kept_height;
+  };
+  EXPECT_EQ(find_first_kept(open_server("/first")), Height(3072));
+  EXPECT_EQ(find_first_kept(open_directory("/first")), Height(3072));
+  EXPECT_EQ(find_first_kept(open_directory("/second")), Height(1));
+}
+
+// The store and the archive share a disk, whose syncs fail from each point in turn before it loses power.
+TEST_F(ArchiverTest, APowerLossAtAnySyncLosesNoHeight) {
+  require_value(chain_.results->sync());
+  bool has_finished = false;
+  for (uint64_t sync_count = 0; !has_finished; ++sync_count) {
+    const auto disk = chain_.disk.copy_disk();
+    require_value(disk->create_directory("/archive"));
+    auto store = require_value(storage::ResultStore::open(*disk, {"/results"}));
+    disk->fail_syncs_after(sync_count);
+    Archiver archiver(get_genesis_committee(chain_), *store, {{*disk, {"/archive"}}}, retention_blocks);
+    has_finished = true;
+    while (archiver.run_step(Height(3100)))
+      has_finished &= store->prune_results(archiver.get_progress().first_kept_height).has_value();
+    has_finished &= archiver.get_progress().error_count == 0;
+    disk->fail_syncs_after({});
+    disk->lose_power(sync_count);
+
+    store = require_value(storage::ResultStore::open(*disk, {"/results"}));
+    const Height first_height = store->get_first_result_height();
+    SegmentArchive archive(*disk, {"/archive"});
+    ArchiveCursor cursor(get_genesis_committee(chain_));
+    while (cursor.get_last_height() + 1 < first_height) require_value(cursor.read_next(archive, chain_.pool));
+    for (const ResultPart part : {ResultPart::block, ResultPart::certificate, ResultPart::outputs}) {
+      EXPECT_THAT(store->get_heights(part).get_ranges(), testing::ElementsAre(std::pair(first_height.value, 4200)));
+    }
+    require_value(store->get_outputs(first_height));
+    EXPECT_TRUE(!has_finished || first_height == Height(2048));
+  }
+}
+
+TEST_F(ArchiverTest, PruningFreesTheDiskAndRequestsAreSentElsewhere) {
+  const uint64_t old_bytes = chain_.disk.get_used_bytes();
+  archive_and_prune(chain_, disk_, "/first", retention_blocks);
+  EXPECT_LT(chain_.disk.get_used_bytes(), old_bytes / 3);
+  const api::PublicApi api({chain_.genesis, *chain_.results, *chain_.log, [] { return api::ChainTip{Height(4200)}; },
+                            chain_.pool, {"https://archive.example"}});
+  for (const char* target : {"/v1/blocks/3071", "/v1/blocks/1/outputs", "/v1/raw/results?from=3071&count=9",
+                             "/v1/raw/blocks?from=5", "/v1/raw/buckets?from=5&bit_count=0&prefix=0"}) {
+    const net::HttpResponse response = api.answer_request(api::make_request("GET", target));
+    EXPECT_EQ(response.status, 410) << target;
+    EXPECT_THAT(response.body, AllOf(HasSubstr("heights below 3072 are pruned"), HasSubstr("https://archive.example")));
+  }
+  for (const char* target : {"/v1/blocks/0", "/v1/blocks/3072", "/v1/raw/epochs?from=1"})
+    EXPECT_EQ(api.answer_request(api::make_request("GET", target)).status, 200) << target;
+  EXPECT_EQ(api.answer_request(api::make_request("GET", "/v1/blocks/4201")).status, 404);
+}
+
+TEST_F(ArchiverTest, CopyFillsAndRepairsADirectory) {
+  run({open_directory("/first")});
+  const auto copy = [&] {
+    SegmentArchive source = open_server("/first");
+    SegmentArchive destination = open_directory("/second");
+    ArchiveCursor cursor(get_genesis_committee(chain_));
+    return copy_archive(cursor, source, destination, chain_.pool);
+  };
+  EXPECT_EQ(require_value(copy()), 4);
+  EXPECT_EQ(require_value(copy()), 0);
+  forge_output("/second", 1024);
+  require_value(disk_.remove_file(get_path("/second", 2048)));
+  EXPECT_EQ(require_value(copy()), 2);
+  EXPECT_EQ(verify(open_directory("/second")), "4095");
+  forge_output("/first", 3072);
+  require_value(disk_.remove_file(get_path("/second", 3072)));
+  EXPECT_THAT(copy().error().message, HasSubstr("is invalid"));
+}
+
+TEST_F(ArchiverTest, ATruncatedArchiveDoesNotReachAPrunedNode) {
+  archive_and_prune(chain_, disk_, "/first", retention_blocks);
+  const auto check = [&] {
+    SegmentArchive archive = open_directory("/first");
+    ArchiveCursor cursor(get_genesis_committee(chain_));
+    require_value(verify_archive(cursor, archive, chain_.pool));
+    api::ApiClient node = api::connect_directly(chain_.api);
+    return check_against_node(cursor, node);
+  };
+  require_value(disk_.remove_file(get_path("/first", 3072)));
+  EXPECT_TRUE(check());
+  require_value(disk_.remove_file(get_path("/first", 2048)));
+  EXPECT_THAT(check().error().message, HasSubstr("ends at height 2047"));
+}
+
+}  // namespace
+}  // namespace tuvalo::segments

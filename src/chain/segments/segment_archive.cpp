@@ -1,0 +1,139 @@
+#include "segments/segment_archive.hpp"
+
+#include "crypto/random.hpp"
+#include "storage/format.hpp"
+
+namespace tuvalo::segments {
+namespace {
+
+using protocol::Height;
+using storage::ErrorKind;
+using storage::OpenMode;
+using storage::Path;
+
+constexpr Duration request_timeout = 20s;
+
+std::string remove_trailing_slashes(std::string text) {
+  while (text.size() > 1 && text.ends_with('/')) text.pop_back();
+  return text;
+}
+
+}  // namespace
+
+SegmentArchive::SegmentArchive(storage::FileSystem& file_system, const ArchiveLocation& location)
+    : name_(remove_trailing_slashes(location.url.empty() ? location.directory.string() : location.url)) {
+  if (location.url.empty()) {
+    file_system_ = &file_system;
+    return;
+  }
+  const auto client =
+      std::make_shared<net::HttpClient>(name_, net::HttpClientOptions{request_timeout, max_segment_bytes});
+  transport_ = [client](std::string_view method, std::string_view target, std::string_view body) {
+    return client->send_request(method, target, body);
+  };
+}
+
+SegmentArchive::SegmentArchive(std::string url, api::ApiClient::Transport transport)
+    : name_(std::move(url)), transport_(std::move(transport)) {}
+
+std::string SegmentArchive::get_path(Height first_height) const {
+  return name_ + "/" + format_segment_path(first_height);
+}
+
+StorageResult<Bytes> SegmentArchive::read_file(Height first_height) {
+  const std::string path = get_path(first_height);
+  if (is_directory()) {
+    const storage::FilePtr file = TUVALO_TRY(file_system_->open_file(path, OpenMode::read_only));
+    const uint64_t size = TUVALO_TRY(file->get_size());
+    if (size > max_segment_bytes)
+      return make_storage_error(ErrorKind::damaged, "{} is damaged: it exceeds {} bytes", path, max_segment_bytes);
+    Bytes bytes(size);
+    TUVALO_TRY(file->read(0, bytes));
+    return bytes;
+  }
+  const Result<net::HttpResponse> response = transport_("GET", "/" + format_segment_path(first_height), {});
+  if (!response) return make_storage_error(ErrorKind::fatal, "cannot read {}: {}", path, response.error().message);
+  if (response->status == 200) return Bytes(response->body.begin(), response->body.end());
+  return make_storage_error(response->status == 404 ? ErrorKind::missing : ErrorKind::fatal, "{} returned status {}",
+                            path, response->status);
+}
+
+StorageResult<Segment> SegmentArchive::read_segment(const protocol::ChainId& chain_id, Height first_height) {
+  const std::string path = get_path(first_height);
+  const Bytes bytes = TUVALO_TRY(read_file(first_height));
+  Segment segment = TUVALO_TRY(decode_segment(bytes, path));
+  if (segment.chain_id != chain_id) {
+    return make_storage_error(ErrorKind::fatal, "{} is of chain {}, expected {}", path, to_hex(segment.chain_id),
+                              to_hex(chain_id));
+  }
+  if (segment.get_first_header().height != first_height) {
+    return make_storage_error(ErrorKind::damaged, "{} is damaged: it starts at height {}", path,
+                              segment.get_first_header().height);
+  }
+  return segment;
+}
+
+std::optional<Height> SegmentArchive::find_later_segment(Height height) {
+  constexpr uint64_t max_group_distance = uint64_t{1} << 24;
+  if (!is_directory()) {
+    for (uint64_t distance = 1; distance <= max_group_distance; distance *= 2) {
+      const Height first_height = get_first_height(get_group(height) + distance);
+      if (read_file(first_height)) return first_height;
+    }
+    return std::nullopt;
+  }
+  for (uint64_t distance = 0; distance <= max_group_distance; distance += heights_per_directory / storage::group_height_count) {
+    const Path directory = Path(get_path(get_first_height(get_group(height) + distance))).parent_path();
+    for (const std::string& name : file_system_->list_directory(directory).value_or(std::vector<std::string>())) {
+      const std::optional<Height> first_height = parse_segment_path((directory.filename() / name).string());
+      if (first_height > height) return first_height;
+    }
+  }
+  return std::nullopt;
+}
+
+StorageResult<> SegmentArchive::write_segment(Segment segment) {
+  const Path path = get_path(segment.get_first_header().height);
+  const Path directory = path.parent_path();
+  TUVALO_TRY(file_system_->sync_directory(name_));
+  TUVALO_TRY(file_system_->create_directory(directory));
+  file_system_->make_public(directory);
+  // With a shared name, one writer could alter a file that another has already renamed.
+  const Path temporary_path = directory / (to_hex(crypto::get_system_random().generate_bytes<8>()) + ".tmp");
+  const auto write_and_rename = [&]() -> StorageResult<> {
+    const storage::FilePtr file = TUVALO_TRY(file_system_->open_file(temporary_path, OpenMode::truncate));
+    TUVALO_TRY(file->write(0, encode_segment(std::move(segment))));
+    file_system_->make_public(temporary_path);
+    TUVALO_TRY(file->sync());
+    return file_system_->rename_file(temporary_path, path);
+  };
+  if (StorageResult<> written = write_and_rename(); !written) {
+    std::ignore = file_system_->remove_file(temporary_path);
+    return written;
+  }
+  return file_system_->sync_directory(directory);
+}
+
+StorageResult<> SegmentArchive::sync_segment(Height first_height) {
+  const Path path = get_path(first_height);
+  const storage::FilePtr file = TUVALO_TRY(file_system_->open_file(path, OpenMode::read_only));
+  TUVALO_TRY(file->sync());
+  file->drop_cache(max_segment_bytes);
+  TUVALO_TRY(file_system_->sync_directory(path.parent_path()));
+  return file_system_->sync_directory(name_);
+}
+
+std::optional<SegmentHeader> SegmentArchive::read_header(Height first_height) {
+  const auto file = file_system_->open_file(get_path(first_height), OpenMode::read_only);
+  Bytes bytes = encode(SegmentHeader());
+  if (!file || !(*file)->read(storage::frame_header_size, bytes)) return std::nullopt;
+  return Decoder(bytes).read<SegmentHeader>();
+}
+
+std::vector<SegmentArchive> open_archives(std::span<const ArchiveLocation> locations) {
+  std::vector<SegmentArchive> archives;
+  for (const ArchiveLocation& location : locations) archives.emplace_back(storage::get_posix_file_system(), location);
+  return archives;
+}
+
+}  // namespace tuvalo::segments

@@ -1,0 +1,47 @@
+// An archive is a tree of segment files, in a directory or behind any HTTP server. It is never trusted.
+#pragma once
+
+#include "api/api_client.hpp"
+#include "segments/archive_location.hpp"
+#include "segments/segment.hpp"
+
+namespace tuvalo::segments {
+
+// Its functions block. Not thread-safe, but any number of processes may use one directory.
+class SegmentArchive {
+ public:
+  SegmentArchive(storage::FileSystem& file_system, const ArchiveLocation& location);
+  SegmentArchive(std::string url, api::ApiClient::Transport transport);
+
+  const std::string& get_name() const { return name_; }
+  bool is_directory() const { return file_system_ != nullptr; }
+
+  // Decodes the segment that starts at `first_height`, and does not verify it. ErrorKind::damaged means that a valid
+  // file may replace this one, and ErrorKind::fatal that the archive is unreachable, of another chain or of a later format.
+  [[nodiscard]] StorageResult<Segment> read_segment(const protocol::ChainId& chain_id, protocol::Height first_height);
+
+  // The first height of some segment above `height`, if one is found. A directory is listed. An HTTP server has no
+  // listing, so the groups at distances 1, 2, 4 and so on are tried.
+  std::optional<protocol::Height> find_later_segment(protocol::Height height);
+
+  // The rest requires is_directory().
+
+  // Atomic and durable. It fails if the archive's directory does not exist, as when its disk is not mounted.
+  [[nodiscard]] StorageResult<> write_segment(Segment segment);
+  // Makes a file of another writer durable, and evicts it from the page cache, so that the next read tests the disk.
+  [[nodiscard]] StorageResult<> sync_segment(protocol::Height first_height);
+  // Reads only the start of the file, and checks nothing.
+  std::optional<SegmentHeader> read_header(protocol::Height first_height);
+
+ private:
+  std::string get_path(protocol::Height first_height) const;
+  StorageResult<Bytes> read_file(protocol::Height first_height);
+
+  std::string name_;
+  storage::FileSystem* file_system_ = nullptr;
+  api::ApiClient::Transport transport_;
+};
+
+std::vector<SegmentArchive> open_archives(std::span<const ArchiveLocation> locations);
+
+}  // namespace tuvalo::segments
