@@ -86,8 +86,8 @@ Result<std::vector<PublishedResult>> ApiClient::get_results(Height first, uint64
 }
 
 Result<std::vector<protocol::FullBlock>> ApiClient::get_full_blocks(Height first, uint64_t count) {
-  auto reply = fetch_value<std::vector<protocol::FullBlock>>(
-      fmt::format("/v1/raw/blocks?from={}&count={}", first, count), true);
+  auto reply =
+      fetch_value<std::vector<protocol::FullBlock>>(fmt::format("/v1/raw/blocks?from={}&count={}", first, count), true);
   // Archives have no bodies, so pruned ones are simply absent.
   if (status_ == pruned_status) return std::vector<protocol::FullBlock>();
   auto blocks = TUVALO_TRY(std::move(reply));

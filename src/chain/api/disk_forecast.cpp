@@ -20,8 +20,8 @@ void DiskForecast::update(Instant now) {
   const std::chrono::seconds remaining = get_time_until_full().value_or(max_forecast);
   if (remaining >= warning_horizon || now < warn_at_) return;
   warn_at_ = now + 1h;
-  spdlog::warn("the disk of {} has {} MB free, and will be full in {} hours at the recent rate; {}", directory_.string(),
-               available_bytes / 1'000'000, remaining / 1h, advice_);
+  spdlog::warn("the disk of {} has {} MB free, and will be full in {} hours at the recent rate; {}",
+               directory_.string(), available_bytes / 1'000'000, remaining / 1h, advice_);
 }
 
 void DiskForecast::add_sample(Instant now, uint64_t available_bytes) {
@@ -40,8 +40,8 @@ std::optional<std::chrono::seconds> DiskForecast::get_time_until_full() const {
     return std::nullopt;
   const double bytes_per_second = static_cast<double>(oldest.available_bytes - newest.available_bytes) /
                                   static_cast<double>((newest.time - oldest.time) / 1s);
-  return std::chrono::seconds(std::llround(
-      std::min(static_cast<double>(newest.available_bytes) / bytes_per_second, static_cast<double>(max_forecast / 1s))));
+  return std::chrono::seconds(std::llround(std::min(static_cast<double>(newest.available_bytes) / bytes_per_second,
+                                                    static_cast<double>(max_forecast / 1s))));
 }
 
 std::string DiskForecast::format_metrics() const {

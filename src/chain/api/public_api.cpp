@@ -188,8 +188,9 @@ net::HttpResponse PublicApi::answer_request(const net::HttpRequest& request) con
 HttpResult PublicApi::route_request(const net::HttpRequest& request) const {
   auto route = routes_.find(request.path);
   if (route == routes_.end()) {
-    route = std::ranges::find_if(
-        routes_, [&](const auto& entry) { return entry.first.ends_with('/') && request.path.starts_with(entry.first); });
+    route = std::ranges::find_if(routes_, [&](const auto& entry) {
+      return entry.first.ends_with('/') && request.path.starts_with(entry.first);
+    });
   }
   if (route == routes_.end()) return tl::unexpected(HttpError(404, "this node has no such endpoint"));
   const std::string& method = route->second.method;

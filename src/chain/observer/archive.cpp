@@ -194,7 +194,8 @@ StorageResult<> Archive::append_early_result(const VerifiedResult& verified) {
   crypto::MerkleAccumulator history = early_history_;
   bool is_linked = header.history_root == history.get_root();
   const bool is_last = header.height + 1 == get_progress().first_height;
-  if (is_last) is_linked &= TUVALO_TRY(results_->get_certificate(header.height + 1)).header.previous_root == header.hash;
+  if (is_last)
+    is_linked &= TUVALO_TRY(results_->get_certificate(header.height + 1)).header.previous_root == header.hash;
   if (!is_linked) {
     return make_storage_error(ErrorKind::fatal, "an archive holds a FORK: its certified height {} is of another branch",
                               header.height);

@@ -50,8 +50,8 @@ class Archive {
                                               std::span<const protocol::VerifiedBatch> batches, WorkerPool& pool);
   // The next height below the checkpoint that append_early_result() takes, or nothing if the archive starts at 1.
   std::optional<protocol::Height> get_next_early_height() const;
-  // No such height is served by the indexes until the last is stored; the archive then starts at height 1. A height that
-  // does not extend the stored ones is fatal. The thread that calls extend_indexes() calls it.
+  // No such height is served by the indexes until the last is stored; the archive then starts at height 1. A height
+  // that does not extend the stored ones is fatal. The thread that calls extend_indexes() calls it.
   [[nodiscard]] StorageResult<> append_early_result(const VerifiedResult& verified);
   // Stores the parts of a height that are absent.
   [[nodiscard]] StorageResult<> put_absent_parts(const VerifiedResult& verified,

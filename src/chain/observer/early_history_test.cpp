@@ -120,8 +120,8 @@ TEST_F(PrunedChainTest, AnObserverIsAnArchiveOfItsDurableHeights) {
     const api::PublishedResult result = require_value(api::read_published_result(*chain_.results, height));
     require_value(full_.archive->append_result({result, api::build_output_tree(result.outputs)}, {}, chain_.pool));
   }
-  require_value(full_.archive->get_results().put_epoch_proof(
-      require_value(chain_.results->get_epoch_proof(protocol::Epoch(6)))));
+  require_value(
+      full_.archive->get_results().put_epoch_proof(require_value(chain_.results->get_epoch_proof(protocol::Epoch(6)))));
   EXPECT_EQ(verify_served_archive(), Height(3071));
   require_value(full_.archive->sync());
   EXPECT_EQ(verify_served_archive(), Height(4095));

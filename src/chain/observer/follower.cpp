@@ -295,7 +295,8 @@ Follower::Attempt<size_t> Follower::fetch_next_heights() {
   if (first == Height(1) && config_.start_height > first) return fetch_checkpoint();
   if (first == Height(1) && should_start_at_head()) return fetch_newest_checkpoint();
   std::vector<VerifiedResult> results;
-  if (!counters_.is_caught_up || failure_count_ >= upstreams_.size()) results = TUVALO_TRY(read_archived_results(first, max_heights_per_poll));
+  if (!counters_.is_caught_up || failure_count_ >= upstreams_.size())
+    results = TUVALO_TRY(read_archived_results(first, max_heights_per_poll));
   is_reading_archive_ = !results.empty();
   if (results.empty()) results = TUVALO_TRY(fetch_results(first, max_heights_per_poll));
   if (results.empty()) return 0;
@@ -410,7 +411,8 @@ Result<Duration> Follower::poll_upstream(Instant now) {
   }
   failure_count_ = 0;
   const Height height = archive_.get_progress().last_block->height;
-  counters_.is_caught_up = !is_reading_archive_ && height > Height(0) && upstream_height <= height + max_live_lag_blocks;
+  counters_.is_caught_up =
+      !is_reading_archive_ && height > Height(0) && upstream_height <= height + max_live_lag_blocks;
   if (is_reading_archive_ && *height_count > 0) return 0ms;
   if (*height_count > 0) last_errors_[upstream_index_].clear();
   // The observer would repeat the age of an upstream that lags or overstates it.

@@ -37,7 +37,8 @@ class Follower {
   // `upstreams` is not empty. The referenced arguments outlive the Follower. `create_client` makes clients with a
   // short timeout, for the newest blocks and for other nodes' witnesses. Without it, only `upstreams` are used.
   Follower(const ObserverConfig& config, protocol::CommitteePtr genesis_committee,
-           std::vector<api::ApiClient> upstreams, Archive& archive, WorkerPool& pool, ClientFactory create_client = {}, std::vector<segments::SegmentArchive> segment_archives = {});
+           std::vector<api::ApiClient> upstreams, Archive& archive, WorkerPool& pool, ClientFactory create_client = {},
+           std::vector<segments::SegmentArchive> segment_archives = {});
 
   // Fetches one range of heights, and returns the time until the next call. An error stops the observer.
   [[nodiscard]] Result<Duration> poll_upstream(Instant now);

@@ -227,7 +227,8 @@ net::HttpResponse Observer::get_metrics() const {
       make_metric("finalized_height", "The height of the newest verified block.", tip.finalized_height.value),
       make_metric("finalized_age_seconds", "The age of the newest verified block.", tip.age_ms / 1000.0),
       make_metric("observer_caught_up", "1 if the observer is level with its upstream.", counters.is_caught_up),
-      make_metric("first_height", "The first height of the served history.", archive_->get_progress().first_height.value),
+      make_metric("first_height", "The first height of the served history.",
+                  archive_->get_progress().first_height.value),
       make_metric("observer_backfill_height", "The next height to read from the archives, or 0 if none is missing.",
                   archive_->get_next_early_height().value_or(Height(0)).value),
       make_metric("observer_body_bytes", "The size of the stored order bodies.", archive_->get_log().get_size_bytes()),
@@ -245,7 +246,8 @@ net::HttpResponse Observer::get_metrics() const {
       make_metric("observer_upstream_errors_total", "Failed or invalid upstream replies.",
                   counters.upstream_error_count)};
   return public_api_->add_tip_headers(
-      {200, "text/plain; version=0.0.4", prometheus::TextSerializer().Serialize(families) + disk_forecast_.format_metrics()});
+      {200, "text/plain; version=0.0.4",
+       prometheus::TextSerializer().Serialize(families) + disk_forecast_.format_metrics()});
 }
 
 Result<> run_observer(const ObserverConfig& config) {

@@ -127,7 +127,8 @@ StorageResult<> TagIndex::write_backfill_height(protocol::Height height) {
   return database_->put_value(backfill_key, append_height({}, height));
 }
 
-StorageResult<> TagIndex::commit(ByteView progress, const OutputCounts& changed_counts, const crypto::MerkleAccumulator& early_history) {
+StorageResult<> TagIndex::commit(ByteView progress, const OutputCounts& changed_counts,
+                                 const crypto::MerkleAccumulator& early_history) {
   rocksdb::WriteBatch batch;
   TUVALO_TRY(database_->check_status(batch.Put(early_history_key, to_text(encode(early_history)))));
   TUVALO_TRY(database_->check_status(batch.Put(progress_key, to_text(progress))));

@@ -23,7 +23,8 @@ uint64_t get_group_before(Height tip, uint64_t block_count) {
 uint64_t find_stored_group(const storage::ResultStore& store, uint64_t group) {
   uint64_t height = UINT64_MAX;
   for (const ResultPart part : {ResultPart::block, ResultPart::certificate, ResultPart::outputs})
-    height = std::min(height, store.get_heights(part).find_next_present(get_first_height(group).value).value_or(height));
+    height =
+        std::min(height, store.get_heights(part).find_next_present(get_first_height(group).value).value_or(height));
   return get_group(Height(height));
 }
 
@@ -56,7 +57,8 @@ bool Archiver::run_step(Height tip) {
     }
     error_count_ += error.empty() ? 0 : 1;
     if (std::exchange(target.last_error, error) != error && !error.empty())
-      spdlog::warn("archive {} failed, so history that it has not returned is kept: {}", target.archive.get_name(), error);
+      spdlog::warn("archive {} failed, so history that it has not returned is kept: {}", target.archive.get_name(),
+                   error);
   }
   archived_group_ = std::ranges::min(std::views::transform(targets_, &Target::archived_group));
   kept_group_ = std::ranges::min(std::views::transform(targets_, &Target::kept_group));
@@ -91,7 +93,8 @@ StorageResult<bool> Archiver::verify_expired_group(Target& target, uint64_t end_
   // An archive waits for the slowest, so that each check is recent when its heights are deleted.
   if (target.kept_group >= end_group || target.kept_group > kept_group_) return false;
   // Nothing is deleted where nothing is stored, as on a new disk, so the last of such groups stands for all.
-  const uint64_t next_group = std::clamp(find_stored_group(store_, target.kept_group), target.kept_group + 1, end_group);
+  const uint64_t next_group =
+      std::clamp(find_stored_group(store_, target.kept_group), target.kept_group + 1, end_group);
   TUVALO_TRY(verify_group(target.archive, next_group - 1, next_group == target.kept_group + 1));
   target.kept_group = next_group;
   return true;

@@ -72,7 +72,9 @@ TEST_F(ArchiverTest, ArchivesCompleteGroupsAndKeepsTheRetention) {
 
 TEST_F(ArchiverTest, KeepsWhatAnyArchiveLacksDamagesOrForges) {
   run({open_directory("/second")});
-  const auto find_first_kept = [&] { return run({open_directory("/first"), open_server("/second")}).first_kept_height; };
+  const auto find_first_kept = [&] {
+    return run({open_directory("/first"), open_server("/second")}).first_kept_height;
+  };
   EXPECT_EQ(find_first_kept(), Height(3072));
   forge_output("/second", 2048);
   EXPECT_EQ(find_first_kept(), Height(2048));
@@ -159,8 +161,12 @@ TEST_F(ArchiverTest, PruningFreesTheDiskAndRequestsAreSentElsewhere) {
   const uint64_t old_bytes = chain_.disk.get_used_bytes();
   archive_and_prune(chain_, disk_, "/first", retention_blocks);
   EXPECT_LT(chain_.disk.get_used_bytes(), old_bytes / 3);
-  const api::PublicApi api({chain_.genesis, *chain_.results, *chain_.log, [] { return api::ChainTip{Height(4200)}; },
-                            chain_.pool, {"https://archive.example"}});
+  const api::PublicApi api({chain_.genesis,
+                            *chain_.results,
+                            *chain_.log,
+                            [] { return api::ChainTip{Height(4200)}; },
+                            chain_.pool,
+                            {"https://archive.example"}});
   for (const char* target : {"/v1/blocks/3071", "/v1/blocks/1/outputs", "/v1/raw/results?from=3071&count=9",
                              "/v1/raw/blocks?from=5", "/v1/raw/buckets?from=5&bit_count=0&prefix=0"}) {
     const net::HttpResponse response = api.answer_request(api::make_request("GET", target));

@@ -201,7 +201,8 @@ StorageResult<> verify_against_store(const Segment& segment, const storage::Resu
   if (const Epoch epoch = segment.get_first_header().epoch; epoch > Epoch(1)) {
     const StorageResult<protocol::EpochProof> proof = store.get_epoch_proof(epoch - 1);
     if (!proof)
-      return make_storage_error(ErrorKind::fatal, "{} needs the proof of epoch {}, which this node lacks", path, epoch - 1);
+      return make_storage_error(ErrorKind::fatal, "{} needs the proof of epoch {}, which this node lacks", path,
+                                epoch - 1);
     committee = protocol::Committee::create(genesis_committee->get_chain_id(), proof->info);
   }
   if (committee) committee = verify_segment(segment, *committee, pool);

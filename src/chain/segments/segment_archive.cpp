@@ -82,7 +82,8 @@ std::optional<Height> SegmentArchive::find_later_segment(Height height) {
     }
     return std::nullopt;
   }
-  for (uint64_t distance = 0; distance <= max_group_distance; distance += heights_per_directory / storage::group_height_count) {
+  for (uint64_t distance = 0; distance <= max_group_distance;
+       distance += heights_per_directory / storage::group_height_count) {
     const Path directory = Path(get_path(get_first_height(get_group(height) + distance))).parent_path();
     for (const std::string& name : file_system_->list_directory(directory).value_or(std::vector<std::string>())) {
       const std::optional<Height> first_height = parse_segment_path((directory.filename() / name).string());

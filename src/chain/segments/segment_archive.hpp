@@ -17,7 +17,8 @@ class SegmentArchive {
   bool is_directory() const { return file_system_ != nullptr; }
 
   // Decodes the segment that starts at `first_height`, and does not verify it. ErrorKind::damaged means that a valid
-  // file may replace this one, and ErrorKind::fatal that the archive is unreachable, of another chain or of a later format.
+  // file may replace this one, and ErrorKind::fatal that the archive is unreachable, of another chain or of a later
+  // format.
   [[nodiscard]] StorageResult<Segment> read_segment(const protocol::ChainId& chain_id, protocol::Height first_height);
 
   // The first height of some segment above `height`, if one is found. A directory is listed. An HTTP server has no

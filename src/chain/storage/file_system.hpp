@@ -42,10 +42,10 @@ class DirectoryLock {
 };
 
 enum class OpenMode : uint8_t {
-  existing,  // ErrorKind::missing if there is no such file
+  existing,   // ErrorKind::missing if there is no such file
   read_only,  // the same, without the permission to write
-  create,    // creates the file if it is missing
-  truncate,  // creates the file, or empties it
+  create,     // creates the file if it is missing
+  truncate,   // creates the file, or empties it
 };
 
 // New files and directories are accessible to their owner only.

@@ -295,7 +295,8 @@ StorageResult<> ResultStore::prune_updates(const UpdateRetention& retention) {
   uint64_t height =
       std::min(std::max(budget_height, retention.first_useful_height.value), retention.first_required_height.value);
   height -= height % state_->heights_per_file;
-  if (height > state_->first_update_height) TUVALO_TRY(state_->save_first_height(first_update_file_name, state_->first_update_height, height));
+  if (height > state_->first_update_height)
+    TUVALO_TRY(state_->save_first_height(first_update_file_name, state_->first_update_height, height));
   return log.prune(state_->first_update_height);
 }
 

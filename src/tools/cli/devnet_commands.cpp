@@ -151,7 +151,8 @@ void add_create_options(Command& command, devnet::CreateOptions& options) {
   command.add_option("--validators", options.validator_count, "Validators; by default one per stake or host, else 4");
   command.add_option("--stakes", options.stakes, "Relative stakes, such as 3,2,1,1; equal by default");
   command.add_option("--observers", options.observer_count, "Observers");
-  command.add_option("--archive", options.has_archive, "Give all nodes the directory archive/, so that validators prune history");
+  command.add_option("--archive", options.has_archive,
+                     "Give all nodes the directory archive/, so that validators prune history");
   command.add_option("--verifiers", options.verifiers_per_validator, "Verifier processes per validator");
   command.add_option("--traders", options.trader_count, "Funded traders").default_text =
       std::to_string(devnet::default_trader_count);

@@ -12,7 +12,8 @@ void set_urls(Node& node, const net::Address& first_address);
 
 // `addresses` holds the first address of each of devnet.nodes. With `has_archive`, the nodes share the directory
 // "archive", which it creates.
-[[nodiscard]] Result<> write_configs(const Devnet& devnet, const std::vector<net::Address>& addresses, bool has_archive);
+[[nodiscard]] Result<> write_configs(const Devnet& devnet, const std::vector<net::Address>& addresses,
+                                     bool has_archive);
 
 // A setting is "KEY=VALUE" for validators, or "ROLE:KEY=VALUE". Those for the node's role are written to its file,
 // unless the node would refuse the result.

@@ -67,7 +67,8 @@ struct Context : LedgerEnvironment {
   // The first of the `update_retention_blocks` heights that end at `height`. An update is served with its certificate,
   // so those of pruned results are useless too. Thread-safe.
   protocol::Height get_first_useful_update_height(protocol::Height height) const {
-    return std::max(height - std::min(height.value, options.update_retention_blocks) + 1, results->get_first_result_height());
+    return std::max(height - std::min(height.value, options.update_retention_blocks) + 1,
+                    results->get_first_result_height());
   }
 };
 

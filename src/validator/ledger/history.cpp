@@ -72,7 +72,8 @@ std::vector<Part> decode_parts(const Context& context, const FetchedHistory& fet
   const uint64_t kept_count = (fetched.request.last_height + 1 - context.results->get_first_result_height()).value;
   Decoder decoder(fetched.encoding);
   std::vector<Part> parts;
-  while (parts.size() < std::min<uint64_t>(fetched.request.height_count, kept_count) && !decoder.get_remaining().empty()) {
+  while (parts.size() < std::min<uint64_t>(fetched.request.height_count, kept_count) &&
+         !decoder.get_remaining().empty()) {
     auto part = decoder.read<Part>();
     if (decoder.is_valid()) parts.push_back(std::move(part));
   }

@@ -50,8 +50,8 @@ void scrub_history(Context& context, catch_up::HeightRange heights, const catch_
 using EpochProofPtr = std::shared_ptr<const protocol::EpochProof>;
 size_t scrub_epoch_proofs(Context& context, std::span<const EpochProofPtr> proofs, size_t first_index);
 
-// The unpruned heights up to `last_height` of which a part is not stored: first those that lack only their updates, then those
-// that lack results, each ascending.
+// The unpruned heights up to `last_height` of which a part is not stored: first those that lack only their updates,
+// then those that lack results, each ascending.
 std::vector<catch_up::HistoryGap> find_history_gaps(const storage::ResultStore& store, protocol::Height last_height,
                                                     protocol::Height first_update_height);
 

@@ -84,7 +84,8 @@ void HistoryRepairer::scan_store(const TrustedRoot& newest) {
 }
 
 void HistoryRepairer::on_scanned(const TrustedRoot& newest, Scan scan, bool starts_pass) {
-  HistoryStatus status{context_.results->get_first_result_height(), scan.first_update_height, 0, has_pass_stored_heights_};
+  HistoryStatus status{context_.results->get_first_result_height(), scan.first_update_height, 0,
+                       has_pass_stored_heights_};
   bool has_fillable_gap = false;
   for (const HistoryGap& gap : scan.gaps) {
     if (gap.part == HistoryPart::results) status.start_height = std::max(status.start_height, gap.last + 1);

@@ -49,7 +49,8 @@ auto get_tunable_values(const ValidatorConfig& config) {
                     config.lanes.max_direct_bytes_per_second, config.lanes.max_pool_bytes,
                     config.verification.hedge_delay, config.verification.hedge_interval,
                     config.verification.report_interval, config.verification.checks_every_batch, config.log_level.name,
-                    config.max_update_bytes, config.update_retention_blocks, config.history_retention_blocks, config.max_served_bytes_per_second);
+                    config.max_update_bytes, config.update_retention_blocks, config.history_retention_blocks,
+                    config.max_served_bytes_per_second);
 }
 
 TEST_F(ConfigFileTest, CommentedKeysOfTheValidatorExampleShowTheDefaults) {
@@ -65,7 +66,9 @@ TEST_F(ConfigFileTest, CommentedKeysOfTheValidatorExampleShowTheDefaults) {
 
 TEST_F(ConfigFileTest, RefusesAnArchiveThatIsAmbiguousOrInTheDataDirectory) {
   const auto find_error = [&](const std::string& table) {
-    return read_validator_config(write_example("validator.toml", false, {"archives=[{" + table + "}]"})).error().message;
+    return read_validator_config(write_example("validator.toml", false, {"archives=[{" + table + "}]"}))
+        .error()
+        .message;
   };
   EXPECT_THAT(find_error(""), HasSubstr("either directory or url"));
   EXPECT_THAT(find_error(R"(directory = "a", url = "http://a")"), HasSubstr("either directory or url"));

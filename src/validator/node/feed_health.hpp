@@ -14,11 +14,10 @@ struct FeedHealth {
 
   // In Prometheus's text format.
   std::string format_metrics() const {
-    return api::format_metric("oracle_failed_sources", "Price sources that give no usable price",
-                        failed_source_count) +
+    return api::format_metric("oracle_failed_sources", "Price sources that give no usable price", failed_source_count) +
            api::format_metric("oracle_degraded_markets",
-                        "Markets that have no agreed price, or have lost a source and can lose no other",
-                        degraded_market_count);
+                              "Markets that have no agreed price, or have lost a source and can lose no other",
+                              degraded_market_count);
   }
 };
 

@@ -141,7 +141,8 @@ Result<> run_validator(const ValidatorConfig& config) {
         history_keeper.emplace(config, genesis_committee, *validator, runtime.get_clock());
         return http
             .emplace(config, *validator, runtime.create_pool("reads", read_thread_count, net::Priority::normal),
-                     runtime.create_pool("reads", 1, net::Priority::normal), [&] { return history_keeper->format_metrics(); })
+                     runtime.create_pool("reads", 1, net::Priority::normal),
+                     [&] { return history_keeper->format_metrics(); })
             .start();
       })
       .map_error(fail);

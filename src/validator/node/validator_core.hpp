@@ -30,7 +30,9 @@ class ValidatorCore final : public Validator, private ledger::Host {
   ValidatorStatus get_status() const override;
   void format_metrics(Audience audience, std::function<void(std::string)> on_done) override;
   void read_state(std::function<void(const execution::State*)> read) override;
-  std::optional<crypto::MerkleAccumulator> get_snapshot_history() const override { return ledger_->get_snapshot_history(); }
+  std::optional<crypto::MerkleAccumulator> get_snapshot_history() const override {
+    return ledger_->get_snapshot_history();
+  }
   const storage::ResultStore& get_result_store() const override { return ledger_->get_result_store(); }
   const storage::BatchLog& get_batch_log() const override { return ledger_->get_batch_log(); }
   protocol::WitnessesPtr find_witnesses(const protocol::Hash& batch_digest) const override {

@@ -86,7 +86,8 @@ bool ValidatorHttp::handle_monitoring_request(const net::HttpRequest& request, c
   }
   const bool is_operator = audience == Audience::operator_only;
   const auto reply = [this, responder,
-                      suffix = is_operator ? feed_health_.format_metrics() + format_host_metrics_() : ""](const std::string& text) {
+                      suffix = is_operator ? feed_health_.format_metrics() + format_host_metrics_()
+                                           : ""](const std::string& text) {
     responder->reply(api_.add_tip_headers({200, "text/plain; version=0.0.4", text + suffix}));
   };
   MetricsCache& metrics = is_operator ? operator_metrics_ : public_metrics_;

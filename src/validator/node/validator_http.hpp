@@ -14,8 +14,9 @@ class ValidatorHttp {
  public:
   // `validator` must have started. `state_pool` is separate, so that readers of history delay no feeder or vote.
   // The operator's listener appends the text of `format_host_metrics`, which is thread-safe, to the metrics.
-  ValidatorHttp(const ValidatorConfig& config, Validator& validator, WorkerPool& pool, WorkerPool& state_pool,
-                std::function<std::string()> format_host_metrics = [] { return std::string(); });
+  ValidatorHttp(
+      const ValidatorConfig& config, Validator& validator, WorkerPool& pool, WorkerPool& state_pool,
+      std::function<std::string()> format_host_metrics = [] { return std::string(); });
 
   [[nodiscard]] Result<> start();
   // Needs no start().

@@ -1,6 +1,7 @@
 // Creates a validator's loops and services from what its disk holds.
 #include <spdlog/spdlog.h>
 
+#include "node/duplicate_guard.hpp"
 #include "node/validator_core.hpp"
 #include "node/verifier_client_identity.hpp"
 
@@ -98,6 +99,16 @@ void ValidatorCore::create_order_services(const ledger::RecoveredLedger& recover
 
 void ValidatorCore::create_transports() {
   const auto on_later_epoch_suspected = std::bind_front(&ValidatorCore::add_epoch_proof_source, this);
+  // The directory's lock keeps two processes from one location.
+  std::optional<transport::ProcessId> process_id;
+  if (const std::string location = environment_.read_data_location(); !location.empty()) {
+    const crypto::Hash hash = crypto::compute_tagged_hash("tuvalo/process-id", to_bytes(location));
+    std::copy_n(hash.begin(), sizeof(transport::ProcessId), process_id.emplace().begin());
+  }
+  const auto on_refused = [this, guard = std::make_shared<DuplicateGuard>()](protocol::ValidatorIndex peer) {
+    guard->on_refusal(clock_.get_now(), peer, *committee_, consensus_->get_consensus().is_voting())
+        .map_error(environment_.on_fatal_error);
+  };
   live_transport_.emplace(
       core_, create_network_loops("peer", config_.threads.peer), clock_,
       transport::MeshOptions{
@@ -105,7 +116,9 @@ void ValidatorCore::create_transports() {
           .issuer = issuer_,
           .deferral_interval = config_.deferral_interval,
           .on_connection_lost = [this](protocol::ValidatorIndex peer) { consensus_->on_connection_lost(peer); },
-          .on_later_epoch_suspected = on_later_epoch_suspected},
+          .on_later_epoch_suspected = on_later_epoch_suspected,
+          .process_id = process_id,
+          .on_refused = on_refused},
       [this](protocol::ValidatorIndex sender, transport::PeerMessage message) {
         consensus_->get_consensus().on_peer_activity(clock_.get_now(), sender);
         on_peer_message(sender, std::move(message));
@@ -115,7 +128,8 @@ void ValidatorCore::create_transports() {
                                                  .issuer = issuer_,
                                                  .address_field = &protocol::ValidatorAddresses::sync,
                                                  .silence_timeout = bulk_silence_timeout,
-                                                 .on_later_epoch_suspected = on_later_epoch_suspected},
+                                                 .on_later_epoch_suspected = on_later_epoch_suspected,
+                                                 .process_id = process_id},
                           std::bind_front(&ValidatorCore::on_peer_message, this));
 }
 

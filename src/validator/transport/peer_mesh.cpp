@@ -27,6 +27,19 @@ constexpr Duration dial_timeout = 10s;
 // otherwise keep a congested network full.
 constexpr size_t backoff_dial_count = 16;
 
+// It follows the version greeting in a connection's first frame, unless it has its default value.
+struct ProcessGreeting {
+  std::optional<ProcessId> process_id;
+  bool is_refusal = false;
+  TUVALO_FIELDS(process_id, is_refusal)
+};
+
+ProcessGreeting read_process_greeting(ByteView frame) {
+  Decoder decoder(frame.subspan(std::min(frame.size(), protocol::make_version_greeting().size())));
+  const auto greeting = decoder.read<ProcessGreeting>();
+  return decoder.is_valid() ? greeting : ProcessGreeting();
+}
+
 }  // namespace
 
 PeerMesh::PeerMesh(net::Loop& loop, const Clock& clock, MeshOptions options, FrameHandler on_frame)
@@ -98,7 +111,7 @@ void PeerMesh::dial(Peer& peer) {
         if (!peer.is_member || peer.key != key || peer.connection) return;
         start_reading(peer, *dialled);
         set_connection(peer, *dialled);
-        peer.connection->send(protocol::make_version_greeting());
+        peer.connection->send(make_greeting(false));
       });
 }
 
@@ -129,11 +142,18 @@ void PeerMesh::start_reading(Peer& peer, const net::ConnectionPtr& connection) {
   connection->start({[this, &peer, identity](ByteView frame) { on_frame(peer, identity, frame); },
                      [this, &peer, identity](const net::CloseCause& cause) {
                        if (peer.candidate.get() == identity) peer.candidate = nullptr;
+                       if (peer.refused.get() == identity) peer.refused = nullptr;
                        if (peer.connection.get() != identity) return;
                        spdlog::debug("lost the connection to validator {}: {}", peer.index, cause.message);
                        set_connection(peer, nullptr);
                        if (!peer.candidate) options_.on_connection_lost(peer.index);
                      }});
+}
+
+Bytes PeerMesh::make_greeting(bool is_refusal) const {
+  Bytes frame = protocol::make_version_greeting();
+  if (options_.process_id || is_refusal) Encoder(frame).write(ProcessGreeting{options_.process_id, is_refusal});
+  return frame;
 }
 
 // The connection to an incompatible peer stays unconfirmed and unread until it times out, which paces the redialling.
@@ -142,6 +162,13 @@ void PeerMesh::on_greeting(Peer& peer, ByteView frame) {
     log_refusal(peer, compatible.error().message);
     return peer.connection->pause_reading();
   }
+  const ProcessGreeting greeting = read_process_greeting(frame);
+  if (greeting.is_refusal) {
+    log_refusal(peer, "it is connected to another process with this node's consensus key");
+    set_connection(peer, nullptr);
+    return options_.on_refused(peer.index);
+  }
+  peer.process_id = greeting.process_id;
   peer.is_unconfirmed = false;
   peer.is_refusal_logged = false;
   peer.silence = {};
@@ -154,8 +181,13 @@ void PeerMesh::on_frame(Peer& peer, const net::Connection* connection, ByteView 
     // When both ends have just dialled, both keep the connection that the lower newest key made.
     const protocol::PublicKey peer_key = net::read_endorsement(*candidate->get_peer_certificate())->signers.front().key;
     if (peer.connection && peer.is_unconfirmed && options_.issuer->get_newest_key() < peer_key) return;
+    if (peer.connection && !peer.is_unconfirmed && read_process_greeting(frame).process_id != peer.process_id) {
+      log_refusal(peer, "a second process has its consensus key; the first stays connected");
+      peer.refused = std::move(candidate);
+      return peer.refused->send(make_greeting(true));
+    }
     set_connection(peer, std::move(candidate));
-    peer.connection->send(protocol::make_version_greeting());
+    peer.connection->send(make_greeting(false));
   }
   if (peer.connection.get() != connection) return;
   if (peer.is_unconfirmed) return on_greeting(peer, frame);

@@ -15,6 +15,9 @@ PeerTransport::PeerTransport(net::Loop& core, const std::vector<net::Loop*>& mes
   mesh_options.on_later_epoch_suspected = [this](protocol::ValidatorIndex peer) {
     core_.post([this, peer] { options_.on_later_epoch_suspected(peer); });
   };
+  mesh_options.on_refused = [this](protocol::ValidatorIndex peer) {
+    core_.post([this, peer] { options_.on_refused(peer); });
+  };
   for (net::Loop* loop : mesh_loops) {
     shards_.emplace_back(*loop).mesh.emplace(*loop, clock, mesh_options,
                                              std::bind_front(&PeerTransport::on_frame, this));
