@@ -31,9 +31,9 @@ More designs were weighed for version 4, by reasoning. None was built.
 | Suspend a market while it has many cancelled orders, by their count | An ordinary mass disconnect would suspend every market, although takers skip almost none of its orders |
 | Detach the orders in the cancel-all itself | It moves the stall to 40 actions of one block |
 | Own queues only for large accounts | 40,000 accounts with 100 orders each cause the longer stall |
-| Keep the best 1,024 orders of each side in today's book, and deeper ones in one sorted queue per account | It bounds the skips and leaves ordinary orders as fast, so it is the one to try. It needs a sequence number in each order, which has no spare byte |
+| Keep the best 1,024 orders of each side in today's book, and deeper ones in one sorted queue per account | It bounds the skips of large lists and leaves orders near the top as fast, so it is the one to try. Alone it does not end the stall, as follows |
 
-A cancel-all also visits each of its account's markets. So 4 million orders in as many positions cost one block 4 million steps with any book.
+A cancel-all also visits each of its account's markets. So 4 million orders in as many positions cost 4 million steps with any book, unless the release of margin is deferred too.
 
 The scan that detaches all cancelled orders now looks each one up in a set of the cancelled lists, and not in its account. In `measure_cancelled_prefix`, on a loaded machine,
 a taker behind 4 million orders of 40,000 accounts takes 224 to 262 ms instead of 445. With 40 accounts it takes about 130 ms either way.

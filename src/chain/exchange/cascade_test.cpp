@@ -1,6 +1,8 @@
 // The work of a cascade is bounded in each block, and grows linearly with the number of accounts (X56).
 #include <gtest/gtest.h>
 
+#include <numeric>
+
 #include "exchange/exchange_testing.hpp"
 #include "exchange/frozen_testing.hpp"
 #include "exchange/state.hpp"

@@ -33,11 +33,13 @@ class IdSource {
       case IdPattern::counter_with_refusals:
         return last_id_ += random_() % 4 == 0 ? 2 : 1;
       case IdPattern::lagging_counters_with_refusals: {
-        const uint64_t client = std::min(random_() % counts_.size(), random_() % (4 * counts_.size()));
+        const uint64_t highest_client = random_() % (4 * counts_.size());
+        const uint64_t client = std::min(random_() % counts_.size(), highest_client);
         return (counts_[client] += random_() % 10 == 0 ? 2 : 1) * 1'000 + client;
       }
       case IdPattern::counter_with_an_outage: {
-        const uint64_t client = ++last_id_ % 2 == 1 && (last_id_ < 10'000 || last_id_ > 25'000) ? 1 : 0;
+        ++last_id_;
+        const uint64_t client = last_id_ % 2 == 1 && (last_id_ < 10'000 || last_id_ > 25'000) ? 1 : 0;
         return ++counts_[client] * 4 + 2 * client;
       }
       case IdPattern::random_ids:
