@@ -146,7 +146,8 @@ std::optional<Pace> Controller::update_network_stage(Instant now, Duration elaps
 Grant Controller::compute_grant(Instant now, const LaneProgress& lane, const Backlog& backlog) {
   Grant grant{.admission_limits = apply_backlog_bounds(now, lane, backlog),
               .promise_limit = backlog.free_order_count,
-              .lane_count = backlog.lane_count};
+              .lane_count = backlog.lane_count,
+              .pending_order_count = std::max(backlog.unfinalized_order_count, backlog.unverified_order_count)};
   const Duration elapsed = std::max(now - std::exchange(grant_time_, now).value_or(now), 1us);
   received_orders_.update(elapsed, lane.received_count);
   finalized_orders_.update(elapsed, lane.received_count - backlog.unfinalized_order_count);

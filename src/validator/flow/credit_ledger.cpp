@@ -28,6 +28,8 @@ constexpr int64_t max_shared_token_count = shared_quota.burst / 2;
 
 // The fair shares add up to this part of what the chain has recently done.
 constexpr double fair_ratio = 0.75;
+// The shares add up to at least this part of the orders that no result has reported yet.
+constexpr double min_backlog_share_ratio = 0.15;
 // An account may overdraw this many of the pace's reserves at half of its share, twice as many at a third, and so on.
 constexpr double overdraft_slope = 2;
 constexpr double min_share_ratio = 1e-6;
@@ -189,11 +191,16 @@ void CreditLedger::take_shared_allowance(Instant now, const Account& account, in
   shared_allowance_.take(shared_quota, now, std::min(token_count * order_count, max_shared_token_count));
 }
 
-bool CreditLedger::has_lane_credit(ActionKind kind, bool is_fair) const {
-  const Priority order_priority = is_fair ? Priority::fair_order : Priority::excess_order;
-  const Priority cancel_priority = is_fair ? Priority::fair_cancel : Priority::excess_cancel;
-  const Priority priority = kind == ActionKind::cancel ? cancel_priority : order_priority;
-  return admitted_count_ < grant_.admission_limits.at(static_cast<size_t>(priority));
+// The limit rises evenly from that of excess actions at the account's share to that of fair ones at no usage. An
+// account that hovers just below its share therefore leaves the room between the two to quieter ones.
+bool CreditLedger::has_lane_credit(ActionKind kind, double share_ratio) const {
+  const bool is_cancel = kind == ActionKind::cancel;
+  const auto get_room = [this](Priority priority) {
+    return static_cast<double>(grant_.admission_limits.at(static_cast<size_t>(priority)) - admitted_count_);
+  };
+  return std::lerp(get_room(is_cancel ? Priority::fair_cancel : Priority::fair_order),
+                   get_room(is_cancel ? Priority::excess_cancel : Priority::excess_order),
+                   std::min(share_ratio, 1.0)) > 0;
 }
 
 // Weighted max-min fairness: the level at which the loads, each cut to that usage per USD, sum to `fair_ratio` of their
@@ -203,6 +210,7 @@ double CreditLedger::compute_fair_usage_per_usd(Instant now) {
   constexpr double tolerance = 0.01;
   std::vector<std::pair<double, double>> loads;  // and each one's derivative by the level
   double target_load = 0;
+  double total_collateral_usd = 0;
   for (auto& [id, account] : accounts_) {
     account.decay(now);
     if (account.work_per_action == 0) continue;
@@ -210,8 +218,12 @@ double CreditLedger::compute_fair_usage_per_usd(Instant now) {
     const double load_per_work = grant_.bottleneck == Stage::execution ? 1 : 1 / account.work_per_action;
     loads.emplace_back(account.usage * load_per_work, account.collateral_usd * load_per_work);
     target_load += fair_ratio * loads.back().first;
+    total_collateral_usd += account.collateral_usd;
   }
-  double level = 0;
+  // A surge in other lanes fills the backlog before a result names its senders. The accounts that are known here must
+  // not be blamed for it.
+  double level =
+      min_backlog_share_ratio * static_cast<double>(grant_.pending_order_count) / std::max(total_collateral_usd, 1.0);
   for (int iteration = 0; iteration < max_iteration_count; ++iteration) {
     double missing_load = target_load;
     double total_slope = 0;
@@ -243,7 +255,7 @@ double CreditLedger::compute_share_ratio(Instant now, const Account& account, Ac
 
 // A stolen key can use up every other limit of its account, so revocations have one of their own.
 bool CreditLedger::admit_revocation(Instant now, const AccountId& id, int64_t order_count) {
-  if (!is_funded(id) || !has_lane_credit(ActionKind::cancel, true)) return false;
+  if (!is_funded(id) || !has_lane_credit(ActionKind::cancel, 0)) return false;
   TokenBucket& revocations = edit_account(now, id).revocations;
   if (revocations.is_empty(floor_quota, now)) return false;
   revocations.take(floor_quota, now);
@@ -263,9 +275,9 @@ std::optional<Denial> CreditLedger::admit_action(Instant now, const AccountId& i
   if (is_shared && !has_shared_allowance(now, kind, order_count)) return Denial::quota;
   const bool is_paced = grant_.pace && !(is_direct && grant_.pace->is_new);
   const int64_t overdraft_count = is_paced ? admitted_count_ - grant_.pace->admission_limit : -1;
-  if (overdraft_count >= 0 || !has_lane_credit(kind, false)) {
+  if (overdraft_count >= 0 || !has_lane_credit(kind, 1)) {
     const double ratio = is_shared && kind == ActionKind::registration ? 0 : compute_share_ratio(now, account, kind);
-    if (!has_lane_credit(kind, ratio < 1)) return Denial::capacity;
+    if (!has_lane_credit(kind, ratio)) return Denial::capacity;
     const double reserves =
         overdraft_slope * (1 / std::clamp(ratio, min_share_ratio, 1.0) - 1) + (kind == ActionKind::cancel ? 1 : 0);
     if (overdraft_count >= 0 &&
@@ -302,7 +314,7 @@ std::optional<Denial> CreditLedger::hold_promise(Instant now, const AccountId& i
   if (grant_.bottleneck) {
     const bool has_grace = account.carried_count + static_cast<double>(account.held_count) <
                            promise_grace_ratio * get_fair_share(now, account) / account.work_per_action;
-    if (!has_lane_credit(kind, true) || !(has_grace || compute_share_ratio(now, account, ActionKind::order) < 1))
+    if (!has_lane_credit(kind, 0) || !(has_grace || compute_share_ratio(now, account, ActionKind::order) < 1))
       return Denial::capacity;
   }
   if (!can_hold_promise(account)) return Denial::capacity;

@@ -105,7 +105,7 @@ class CreditLedger {
   bool has_floor(const protocol::AccountId& id) const;
   bool has_shared_allowance(Instant now, ActionKind kind, int64_t order_count) const;
   void take_shared_allowance(Instant now, const Account& account, int64_t order_count);
-  bool has_lane_credit(ActionKind kind, bool is_fair) const;
+  bool has_lane_credit(ActionKind kind, double share_ratio) const;
   double get_fair_share(Instant now, const Account& account);
   // The account's usage over its fair share.
   double compute_share_ratio(Instant now, const Account& account, ActionKind kind);

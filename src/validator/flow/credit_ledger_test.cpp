@@ -257,6 +257,16 @@ TEST_F(CreditLedgerTest, ATradeKeyCannotUseUpTheCreditOfItsRevocation) {
     EXPECT_EQ(ledgers[0].admit_action(now, make_id(0), classify_bundle(revocation, account_key)), std::nullopt);
 }
 
+TEST_F(CreditLedgerTest, ABacklogOfUnknownSendersMakesNoQuietAccountExceedItsShare) {
+  charge_block({{make_id(0), make_usd(1'000), 20, 20}, {make_id(1), make_usd(1'000), 20, 20}});
+  grant.admission_limits = {0, 0, 1'000, 1'000};
+  ledgers[0].set_grant(grant);
+  EXPECT_EQ(ledgers[0].admit_action(now, make_id(0), ActionKind::order), Denial::capacity);
+  grant.pending_order_count = 8'000;
+  ledgers[1].set_grant(grant);
+  EXPECT_EQ(ledgers[1].admit_action(now, make_id(0), ActionKind::order), std::nullopt);
+}
+
 TEST_F(CreditLedgerTest, ABundleHasTheFirstClaimOnlyIfEveryActionLowersRisk) {
   const auto classify = [](const std::vector<protocol::AccountOperation>& operations) {
     std::vector<protocol::BundledAction> actions;

@@ -38,6 +38,8 @@ struct Grant {
   Duration min_batch_interval{};
   bool is_network_busy = false;
   size_t lane_count = 1;
+  // In all lanes, and not yet final or verified. No result has said which accounts sent them.
+  int64_t pending_order_count = 0;
 };
 
 }  // namespace tuvalo::flow

@@ -47,7 +47,8 @@ void LaneService::submit_batch(ingress::BatchToken token, protocol::BatchBody bo
 
 bool LaneService::submit_record(Bytes record) {
   if (get_free_order_count() == 0) return false;
-  protocol::BatchBody body{.records = {std::move(record)}};
+  protocol::BatchBody body;
+  body.records.push_back(std::move(record));
   const protocol::BodyDigest digest = body.compute_digest();
   lanes_.submit_batch(context_.clock.get_now(), {}, std::move(body), digest);
   drain_.request();
