@@ -9,6 +9,8 @@ export class CodecError extends Error {
 
 class Reader {
   offset = 0;
+  /** Inside `compact`. */
+  isCompact = false;
   readonly view: DataView;
 
   constructor(readonly bytes: Uint8Array) {
@@ -33,6 +35,8 @@ class Writer {
   view = new DataView(this.bytes.buffer);
   /** Whether a field that a struct lacks is an error. */
   isExact = false;
+  /** Inside `compact`. */
+  isCompact = false;
   /** The value of the union that is being written, which has `kind` beside its alternative's fields. */
   unionValue: object | undefined;
 
@@ -92,13 +96,54 @@ export function decode<T>(codec: Codec<T>, bytes: Uint8Array, isPadded = false):
   return value;
 }
 
+const continuationBit = 0x80;
+/** A number holds this many bytes of a variable-length integer exactly. */
+const maxNumberVarintSize = 7;
+
+/** Reads the shortest unsigned LEB128 of a value below 2^64. A value below 2^49 is a number. */
+function readVarint(reader: Reader): number | bigint {
+  let low = 0;
+  let high = 0;
+  for (let size = 1, scale = 1; size <= 10; ++size) {
+    const byte = reader.view.getUint8(reader.advance(1));
+    if ((size > 1 && byte === 0) || (size === 10 && byte > 1)) break;
+    if (size <= maxNumberVarintSize) low += (byte % continuationBit) * scale;
+    else high += (byte % continuationBit) * scale;
+    if (byte < continuationBit) return high === 0 ? low : (BigInt(high) << 49n) + BigInt(low);
+    scale = size === maxNumberVarintSize ? 1 : scale * continuationBit;
+  }
+  throw new CodecError("a variable-length integer is too large or not the shortest");
+}
+
+function writeVarint(writer: Writer, value: bigint): void {
+  const bytes: number[] = [];
+  let rest = value;
+  for (; rest >= continuationBit; rest >>= 7n) bytes.push(Number(rest & 0x7fn) + continuationBit);
+  writer.writeBytes(Uint8Array.of(...bytes, Number(rest)));
+}
+
+function readSignedVarint(reader: Reader): bigint {
+  const bits = readVarint(reader);
+  if (typeof bits === "number") return BigInt(bits % 2 === 0 ? bits / 2 : -(bits + 1) / 2);
+  return (bits >> 1n) ^ -(bits & 1n);
+}
+
 function defineInteger(size: number, read: (view: DataView, offset: number) => number): Codec<number> {
   const limit = 2 ** (8 * size);
   return {
-    read: (reader) => read(reader.view, reader.advance(size)),
+    read(reader) {
+      if (size === 1 || !reader.isCompact) return read(reader.view, reader.advance(size));
+      const value = readVarint(reader);
+      if (value >= limit) throw new CodecError(`expected an integer below ${limit}, not ${value}`);
+      return Number(value);
+    },
     write(writer, value) {
       if (!Number.isInteger(value) || value < 0 || value >= limit) {
         throw new CodecError(`expected an integer from 0 to ${limit - 1}, not ${value}`);
+      }
+      if (size > 1 && writer.isCompact) {
+        writeVarint(writer, BigInt(value));
+        return;
       }
       const offset = writer.advance(size);
       writer.view.setUint32(offset, value, true);
@@ -108,14 +153,40 @@ function defineInteger(size: number, read: (view: DataView, offset: number) => n
 
 function defineBigInteger(minimum: bigint, read: (view: DataView, offset: number) => bigint): Codec<bigint> {
   const maximum = minimum + 2n ** 64n - 1n;
+  const isSigned = minimum < 0n;
   return {
-    read: (reader) => read(reader.view, reader.advance(8)),
+    read(reader) {
+      if (!reader.isCompact) return read(reader.view, reader.advance(8));
+      return isSigned ? readSignedVarint(reader) : BigInt(readVarint(reader));
+    },
     write(writer, value) {
       if (typeof value !== "bigint" || value < minimum || value > maximum) {
         throw new CodecError(`expected a bigint from ${minimum} to ${maximum}, not the ${typeof value} ${value}`);
       }
+      if (writer.isCompact) {
+        writeVarint(writer, isSigned ? (value << 1n) ^ (value >> 63n) : value);
+        return;
+      }
       const offset = writer.advance(8);
       writer.view.setBigUint64(offset, value, true);
+    },
+  };
+}
+
+/** Each integer of more than one byte inside `codec` has a variable length. It does not nest. */
+export function compact<T>(codec: Codec<T>): Codec<T> {
+  return {
+    // An error ends the use of the reader or writer, so it need not restore the flag.
+    read(reader) {
+      reader.isCompact = true;
+      const value = codec.read(reader);
+      reader.isCompact = false;
+      return value;
+    },
+    write(writer, value) {
+      writer.isCompact = true;
+      codec.write(writer, value);
+      writer.isCompact = false;
     },
   };
 }

@@ -120,6 +120,7 @@ class BlockSettlement {
     update.account = account.id;
     update.height = height_;
     update.is_registered = account.index.has_value();
+    update.is_compact = update.is_registered;
     update.previous_height = account.previous_height;
     update.salt = crypto::truncate_bytes<sizeof(crypto::Salt)>(secret_.compute_prf("update-salt", height_.value, slot));
     update.balance = account.balance;

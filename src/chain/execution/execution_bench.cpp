@@ -160,6 +160,7 @@ void execute_blocks(benchmark::State& bench, const Scenario* scenario) {
     row["follow_ms"] = read_clock_ms(bench.range(0)) - start_ms;
     row["outputs"] = result->header.output_count;
     row["updates"] = static_cast<double>(result->updates.get_updates().size());
+    row["update_bytes"] = static_cast<double>(encode(result->updates.get_updates()).size());
     for (const auto& [name, value] : row) bench.counters[name].value += value / timed_block_count;
     bench.counters["max_total_ms"].value = std::max(bench.counters["max_total_ms"].value, row["total_ms"]);
     if (std::getenv("TUVALO_PRINT_BLOCKS") != nullptr) {

@@ -1,14 +1,22 @@
 #include "protocol/account_update.hpp"
 
+#include "util/compact_codec.hpp"
+
 namespace tuvalo::protocol {
 namespace {
 
-// Versions 1 and 2 have only the first two. With the last, `first_fill_number` follows the other fields.
-TUVALO_NAMED_ENUM(UpdateKind, unregistered, registered, with_fill_number)
+// Versions 1 and 2 have only the first two. With the others, `first_fill_number` follows the other fields.
+TUVALO_NAMED_ENUM(UpdateKind, unregistered, registered, with_fill_number, compact)
 
-void visit_fields(auto& update, auto& kind, const auto& visit) {
-  visit(update.account, update.height, kind, update.previous_height, update.salt, update.outcomes, update.events,
-        update.balance, update.positions, update.first_note_index, update.stealth_addresses, update.withdrawals);
+void visit_body(auto& update, const auto& visit) {
+  visit(update.previous_height, update.salt, update.outcomes, update.events, update.balance, update.positions,
+        update.first_note_index, update.stealth_addresses, update.withdrawals);
+}
+
+UpdateKind get_kind(const AccountUpdate& update) {
+  if (update.is_compact) return UpdateKind::compact;
+  if (update.first_fill_number != 0) return UpdateKind::with_fill_number;
+  return update.is_registered ? UpdateKind::registered : UpdateKind::unregistered;
 }
 
 }  // namespace
@@ -25,16 +33,21 @@ bool has_advanced_stream(const std::optional<Refusal>& refusal) {
 }
 
 void AccountUpdate::encode_to(Encoder& encoder) const {
-  UpdateKind kind = is_registered ? UpdateKind::registered : UpdateKind::unregistered;
-  if (first_fill_number != 0) kind = UpdateKind::with_fill_number;
-  visit_fields(*this, kind, [&](const auto&... fields) { encoder.write(fields...); });
+  encoder.write(account, height, get_kind(*this));
+  if (is_compact)
+    return visit_body(*this, [&](const auto&... fields) { CompactEncoder(encoder).write(fields..., first_fill_number); });
+  visit_body(*this, [&](const auto&... fields) { encoder.write(fields...); });
   if (first_fill_number != 0) encoder.write(first_fill_number);
 }
 
 void AccountUpdate::decode_from(Decoder& decoder) {
   UpdateKind kind{};
-  visit_fields(*this, kind, [&](auto&... fields) { decoder.read(fields...); });
+  decoder.read(account, height, kind);
   is_registered = kind != UpdateKind::unregistered;
+  is_compact = kind == UpdateKind::compact;
+  if (is_compact)
+    return visit_body(*this, [&](auto&... fields) { CompactDecoder(decoder).read(fields..., first_fill_number); });
+  visit_body(*this, [&](auto&... fields) { decoder.read(fields...); });
   first_fill_number = 0;
   if (kind != UpdateKind::with_fill_number) return;
   decoder.read(first_fill_number);

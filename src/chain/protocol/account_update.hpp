@@ -60,6 +60,8 @@ struct AccountUpdate {
   // Of the first FillEvent, counting from 1 the account's fills in blocks of version 3 and later. Zero if the update
   // has no such fill.
   uint64_t first_fill_number = 0;
+  // Whether the encoding, and so the hash, has variable-length integers: for a registered account from version 4 on.
+  bool is_compact = false;
 
   // The encoding starts with `account`.
   void encode_to(Encoder& encoder) const;

@@ -4,6 +4,7 @@ import {
   bytes16,
   bytes32,
   CodecError,
+  compact,
   enumeration,
   hashed,
   i64,
@@ -268,7 +269,7 @@ const positionFields = { market: u16, size: i64, entryNotional: i64 };
 const UpdateHeader = struct({
   account: bytes16,
   height: u64,
-  kind: enumeration("unregistered", "registered", "withFillNumber"),
+  kind: enumeration("unregistered", "registered", "withFillNumber", "compact"),
 });
 const UpdateBody = struct({
   previousHeight: u64,
@@ -282,16 +283,25 @@ const UpdateBody = struct({
   withdrawals: list(struct({ id: bytes16, amount: i64, destination: bytes32 })),
 });
 
+const CompactUpdateBody = compact(struct({ body: UpdateBody, firstFillNumber: u64 }));
+
 type UpdateFields = Omit<Infer<typeof UpdateHeader>, "kind"> &
   Infer<typeof UpdateBody> & {
     readonly isRegistered: boolean;
     /** Of the first fill, counting from 1 the account's fills since protocol version 3. Absent without such a fill. */
     readonly firstFillNumber?: bigint;
+    /** The encoding has variable-length integers, as for every registered account from protocol version 4 on. */
+    readonly isCompact?: true;
   };
 
 export const AccountUpdate = hashed<UpdateFields>("tuvalo/account-update", {
   read(reader) {
     const { account, height, kind } = UpdateHeader.read(reader);
+    if (kind === "compact") {
+      const { body, firstFillNumber } = CompactUpdateBody.read(reader);
+      const update = { account, height, isRegistered: true, ...body, isCompact: true } as const;
+      return firstFillNumber === 0n ? update : { ...update, firstFillNumber };
+    }
     const update = { account, height, isRegistered: kind !== "unregistered", ...UpdateBody.read(reader) };
     if (kind !== "withFillNumber") return update;
     const firstFillNumber = u64.read(reader);
@@ -300,6 +310,11 @@ export const AccountUpdate = hashed<UpdateFields>("tuvalo/account-update", {
   },
   write(writer, update) {
     const { account, height, isRegistered, firstFillNumber } = update;
+    if (update.isCompact) {
+      UpdateHeader.write(writer, { account, height, kind: "compact" });
+      CompactUpdateBody.write(writer, { body: update, firstFillNumber: firstFillNumber ?? 0n });
+      return;
+    }
     const kindWithoutFillNumber = isRegistered ? "registered" : "unregistered";
     UpdateHeader.write(writer, { account, height, kind: firstFillNumber ? "withFillNumber" : kindWithoutFillNumber });
     UpdateBody.write(writer, update);
