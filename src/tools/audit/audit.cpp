@@ -63,7 +63,7 @@ class Auditor {
         cluster_(options.nodes, shards[0].history.get_summary().chain_id, saved_height_, options.catch_up_timeout,
                  findings),
         last_height_(cluster_.get_reported_height()),
-        fills_(cluster_.get_genesis(), options.accounts, findings) {}
+        fills_(cluster_.get_genesis(), options.accounts, findings, options.make_upgrade_model) {}
 
   void check_run() {
     auto survey = std::async(std::launch::async, &ClusterReader::survey_nodes, &cluster_);

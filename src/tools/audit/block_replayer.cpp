@@ -29,17 +29,17 @@ const Action* find_action(const ExecutedOrder& order) {
 
 }  // namespace
 
-BlockReplayer::BlockReplayer(const Genesis& genesis, const InitialAccounts& accounts)
-    : model_(genesis.markets, accounts.trader_count),
+BlockReplayer::BlockReplayer(const Genesis& genesis, const InitialAccounts& accounts, ModelFactory make_model)
+    : model_(make_model(genesis, accounts.trader_count)),
       account_indexes_(accounts.trader_count),
       fill_counts_(accounts.trader_count),
       expected_updates_(accounts.trader_count) {
   for (reference::AccountIndex account = 0; account < accounts.trader_count; ++account) {
     traders_.push_back(accounts.registration_order.empty() ? account : accounts.registration_order.at(account));
     account_indexes_.at(traders_.back()) = account;
-    model_.deposit(account, accounts.balance);
+    model_->deposit(account, Money(accounts.balance));
   }
-  model_.events.clear();
+  model_->get_events().clear();
 }
 
 BlockReplayer::ExpectedUpdate& BlockReplayer::get_expected_update(TraderIndex trader) {
@@ -49,31 +49,31 @@ BlockReplayer::ExpectedUpdate& BlockReplayer::get_expected_update(TraderIndex tr
 }
 
 void BlockReplayer::collect_events() {
-  for (const auto& [account, event] : model_.events) {
+  for (const auto& [account, event] : model_->get_events()) {
     const TraderIndex trader = traders_[account];
     ExpectedUpdate& expected = get_expected_update(trader);
     expected.events.push_back(event);
-    if (!has_fill_numbers_ || !std::holds_alternative<FillEvent>(event)) continue;
+    if (version_ < protocol::fill_number_version || !std::holds_alternative<FillEvent>(event)) continue;
     ++fill_counts_[trader];
     if (expected.first_fill_number == 0) expected.first_fill_number = fill_counts_[trader];
   }
-  model_.events.clear();
+  model_->get_events().clear();
 }
 
 Objection BlockReplayer::apply_public_result(const PublicResult& result) {
-  if (result.is_epoch_start) model_.take_collected_fees();
+  if (result.is_epoch_start) model_->take_collected_fees();
   for (const auto& [market, parameters] : result.market_changes) {
-    if (market > model_.get_market_count()) return fmt::format("market {} changed before it was listed", market);
-    market == model_.get_market_count() ? model_.add_market(parameters) : model_.update_market(market, parameters);
+    if (market > model_->get_market_count()) return fmt::format("market {} changed before it was listed", market);
+    model_->set_market(market, parameters);
   }
   for (const auto& [market, state, price] : result.market_states) {
-    if (market >= model_.get_market_count() || !model_.set_market_state(market, state, price.value))
+    if (market >= model_->get_market_count() || !model_->set_market_state(market, state, price))
       return fmt::format("market {} cannot become {} at the price {}", market, get_name(state), price);
   }
-  if (result.insurance_deposit.value != 0 && model_.deposit(std::nullopt, result.insurance_deposit.value))
+  if (result.insurance_deposit.value != 0 && model_->deposit(std::nullopt, result.insurance_deposit))
     return fmt::format("the insurance fund cannot take the deposit {}", result.insurance_deposit);
   for (const auto& [market, price] : result.oracle_prices) {
-    if (market >= model_.get_market_count() || model_.set_oracle_price(market, price.value))
+    if (market >= model_->get_market_count() || model_->set_oracle_price(market, price))
       return fmt::format("market {} cannot take the price {}", market, price);
   }
   return std::nullopt;
@@ -87,7 +87,7 @@ Objection BlockReplayer::apply_deposits(std::span<const UpdateRecord* const> upd
       if (deposit == nullptr) continue;
       if (requested_deposits_.extract({record->trader, deposit->amount.value}).empty())
         return fmt::format("trader {} was credited {}, which no history deposited", record->trader, deposit->amount);
-      model_.deposit(account_indexes_[record->trader], deposit->amount.value);
+      model_->deposit(account_indexes_[record->trader], deposit->amount);
     }
   }
   return std::nullopt;
@@ -98,10 +98,12 @@ std::optional<Refusal> BlockReplayer::apply_withdrawal(const ExecutedOrder& orde
   // An EVM address is a number from 1 to 2^160 - 1, so its first non-zero byte is one of the last 20.
   const auto first_digit = std::ranges::find_if(request.destination, [](uint8_t byte) { return byte != 0; });
   const auto byte_count = request.destination.end() - first_digit;
-  if (byte_count < 1 || byte_count > 20) return ActionRefusal::invalid_destination;
+  if ((byte_count < 1 && version_ > protocol::first_protocol_version) ||
+      (byte_count > 20 && version_ > protocol::last_frozen_version))
+    return ActionRefusal::invalid_destination;
   // The queue of withdrawals is not modelled, so this refusal is taken from the update.
   if (order.reported_refusal == Refusal(ActionRefusal::withdrawal_queue_full)) return order.reported_refusal;
-  if (const auto refusal = model_.withdraw(account_indexes_[order.trader], request.amount.value)) return *refusal;
+  if (const auto refusal = model_->withdraw(account_indexes_[order.trader], request.amount)) return *refusal;
   get_expected_update(order.trader).withdrawals.push_back(request);
   return std::nullopt;
 }
@@ -117,9 +119,9 @@ std::optional<Refusal> BlockReplayer::apply_operation(const ExecutedOrder& order
   // Which old gaps between its ids an account has closed is not modelled.
   const auto* placement = std::get_if<PlaceOrder>(action);
   if (order.reported_refusal == Refusal(TradingRefusal::client_order_id_too_old) && placement != nullptr &&
-      model_.may_be_too_old(account, placement->client_order_id))
+      model_->may_be_too_old(account, placement->client_order_id))
     return order.reported_refusal;
-  return model_.apply(account, *action);
+  return model_->apply(account, *action);
 }
 
 // Each has its outcome and its event at its position all the same.
@@ -127,10 +129,10 @@ void BlockReplayer::apply_resting_cancels(std::span<const ExecutedOrder> orders,
   for (const ExecutedOrder& order : orders) {
     const auto* cancel = find_action<protocol::CancelOrder>(order);
     const reference::AccountIndex account = account_indexes_[order.trader];
-    if (cancel == nullptr || time_ms > order.expiry_time_ms || !model_.is_resting(account, *cancel)) continue;
-    model_.apply(account, *cancel);
-    early_cancel_events_.emplace(&order, model_.events.at(0).event);
-    model_.events.clear();
+    if (cancel == nullptr || time_ms > order.expiry_time_ms || !model_->is_resting(account, *cancel)) continue;
+    model_->apply(account, *cancel);
+    early_cancel_events_.emplace(&order, model_->get_events().at(0).event);
+    model_->get_events().clear();
   }
 }
 
@@ -145,7 +147,7 @@ void BlockReplayer::add_outcome(const ExecutedOrder& order, const std::optional<
 
 void BlockReplayer::apply_order(const ExecutedOrder& order, uint64_t time_ms) {
   if (const auto early = early_cancel_events_.find(&order); early != early_cancel_events_.end()) {
-    model_.events.push_back({account_indexes_[order.trader], early->second});
+    model_->get_events().push_back({account_indexes_[order.trader], early->second});
     return add_outcome(order, std::nullopt);
   }
   const std::optional<Refusal> refusal = apply_operation(order, time_ms);
@@ -177,12 +179,12 @@ size_t BlockReplayer::apply_next_orders(std::span<const ExecutedOrder> orders, u
       add_outcome(order, has_failed_cancel ? ActionRefusal::bundle_failed : ActionRefusal::expired);
     return orders.size();
   }
-  const auto failure = model_.place_all_or_none(account, placements);
-  const auto events = std::exchange(model_.events, {});
+  const auto failure = model_->place_all_or_none(account, placements);
+  const auto events = std::exchange(model_->get_events(), {});
   for (size_t index = 0; index < orders.size(); ++index) {
     std::optional<Refusal> refusal;
     if (failure) refusal = index == failure->first ? Refusal(failure->second) : ActionRefusal::bundle_failed;
-    if (!failure) model_.events.push_back(events.at(index));
+    if (!failure) model_->get_events().push_back(events.at(index));
     add_outcome(orders[index], refusal);
   }
   return orders.size();
@@ -203,38 +205,35 @@ Objection BlockReplayer::compare_update(TraderIndex trader, const AccountUpdate&
   if (Objection difference = find_difference("withdrawal", expected.withdrawals, withdrawals)) return difference;
 
   const reference::AccountIndex account = account_indexes_[trader];
-  if (const Money balance = reference::to_money(model_.get_balance(account)); balance != update.balance)
+  if (const Money balance = model_->get_balance(account); balance != update.balance)
     return fmt::format("expected the balance {}, got {}", balance, update.balance);
   if (expected.first_fill_number != update.first_fill_number)
     return fmt::format("expected first_fill_number to be {}, got {}", expected.first_fill_number,
                        update.first_fill_number);
 
   std::vector<PositionUpdate> positions;
-  for (const MarketId market : list_filled_markets(expected.events)) {
-    const reference::Holding& holding = model_.get_holding(account, market);
-    positions.push_back(
-        {market, Size(static_cast<int64_t>(holding.size)), reference::to_money(holding.entry_notional)});
-  }
+  for (const MarketId market : list_filled_markets(expected.events))
+    positions.push_back(model_->get_position(account, market));
   return find_difference("position", positions, update.positions);
 }
 
 Objection BlockReplayer::replay_block(const PublishedResult& result, std::span<const ExecutedOrder> orders,
                                       std::span<const UpdateRecord* const> updates) {
   for (const TraderIndex trader : std::exchange(updated_traders_, {})) expected_updates_[trader] = {};
-  has_fill_numbers_ = result.block.version >= protocol::fill_number_version;
-  model_.begin_block(result.get_height(), result.block.time_ms);
+  version_ = result.block.version;
+  model_->begin_block(result.block);
   if (Objection objection = apply_public_result(result.public_result)) return objection;
   if (Objection objection = apply_deposits(updates)) return objection;
-  model_.update_marks();
+  model_->update_marks();
   collect_events();
   early_cancel_events_.clear();
-  if (result.block.version > protocol::last_frozen_version) apply_resting_cancels(orders, result.block.time_ms);
+  if (version_ > protocol::last_frozen_version) apply_resting_cancels(orders, result.block.time_ms);
   while (!orders.empty()) orders = orders.subspan(apply_next_orders(orders, result.block.time_ms));
-  model_.end_block();
+  model_->end_block();
   collect_events();
 
   std::vector<protocol::FundingRate> rates;
-  for (const auto& [market, rate_ppb] : std::exchange(model_.funding_rates_ppb, {}))
+  for (const auto& [market, rate_ppb] : std::exchange(model_->get_funding_rates_ppb(), {}))
     rates.push_back({market, rate_ppb});
   if (Objection difference = find_difference("funding rate", rates, result.public_result.funding_rates))
     return difference;

@@ -1,9 +1,9 @@
-// Executes blocks on the reference model, in the order that protocol/public_result.hpp gives, and compares the
+// Executes blocks on a model of the exchange, in the order that protocol/public_result.hpp gives, and compares the
 // accounts' updates with the model's.
 #pragma once
 
+#include "audit/exchange_model.hpp"
 #include "audit/stream_checker.hpp"
-#include "reference/model.hpp"
 
 namespace tuvalo::audit {
 
@@ -18,7 +18,7 @@ using Objection = std::optional<std::string>;
 
 class BlockReplayer {
  public:
-  BlockReplayer(const Genesis& genesis, const InitialAccounts& accounts);
+  BlockReplayer(const Genesis& genesis, const InitialAccounts& accounts, ModelFactory make_model);
 
   void add_requested_deposit(const DepositRecord& deposit) {
     requested_deposits_.emplace(deposit.trader, deposit.amount);
@@ -29,7 +29,7 @@ class BlockReplayer {
 
   // The traders for which the last block has an update.
   const std::vector<TraderIndex>& get_updated_traders() const { return updated_traders_; }
-  bool is_due_for_backstop(TraderIndex trader) const { return model_.is_due_for_backstop(account_indexes_[trader]); }
+  bool is_due_for_backstop(TraderIndex trader) const { return model_->is_due_for_backstop(account_indexes_[trader]); }
 
  private:
   struct ExpectedUpdate {
@@ -53,7 +53,7 @@ class BlockReplayer {
   size_t apply_next_orders(std::span<const ExecutedOrder> orders, uint64_t time_ms);
   Objection compare_update(TraderIndex trader, const AccountUpdate& update);
 
-  reference::Model model_;
+  std::unique_ptr<ExchangeModel> model_;
   std::vector<reference::AccountIndex> account_indexes_;  // By trader.
   std::vector<TraderIndex> traders_;                      // By account.
   std::vector<uint64_t> fill_counts_;                     // By trader, of the fills that have numbers.
@@ -63,7 +63,7 @@ class BlockReplayer {
   std::set<Hash> failed_bundle_ids_;
 
   // Of the current block.
-  bool has_fill_numbers_ = false;
+  protocol::ProtocolVersion version_ = 0;
   boost::unordered_flat_map<const ExecutedOrder*, TradingEvent> early_cancel_events_;
   std::vector<ExpectedUpdate> expected_updates_;  // By trader.
   std::vector<TraderIndex> updated_traders_;

@@ -20,13 +20,25 @@ uint64_t count_unknown_orders(const PublishedResult& result, const BlockOrders& 
   return total_count - std::min(total_count, orders.known_envelope_count);
 }
 
+bool has_old_rules(const Genesis& genesis) { return genesis.protocol_version <= protocol::last_frozen_version; }
+
+ModelFactory select_model(const Genesis& genesis, ModelFactory make_upgrade_model) {
+  if (!has_old_rules(genesis)) return make_reference_model;
+  if (make_upgrade_model != nullptr) return make_upgrade_model;
+  throw std::runtime_error(fmt::format("the audit has no model of protocol version {}", genesis.protocol_version));
+}
+
 }  // namespace
 
-FillChecker::FillChecker(const Genesis& genesis, const InitialAccounts& accounts, Findings& findings)
+FillChecker::FillChecker(const Genesis& genesis, const InitialAccounts& accounts, Findings& findings,
+                         ModelFactory make_upgrade_model)
     : findings_(findings),
-      replayer_(genesis, accounts),
-      has_old_genesis_(genesis.protocol_version <= protocol::last_frozen_version),
-      coverages_(accounts.trader_count) {}
+      replayer_(genesis, accounts, select_model(genesis, make_upgrade_model)),
+      coverages_(accounts.trader_count) {
+  if (!has_old_rules(genesis)) return;
+  reference_replayer_.emplace(genesis, accounts, make_reference_model);
+  last_reference_height_ = 0;
+}
 
 FillChecker::Coverage& FillChecker::extend_coverage(TraderIndex trader, Height run_last_height) {
   if (trader >= coverages_.size()) throw std::runtime_error(fmt::format("the devnet has no trader {}", trader));
@@ -39,7 +51,10 @@ FillChecker::Coverage& FillChecker::extend_coverage(TraderIndex trader, Height r
 std::vector<const UpdateRecord*> FillChecker::collect_records(std::span<const HeightRecords> records) {
   std::vector<const UpdateRecord*> updates;
   for (const HeightRecords& history : records) {
-    for (const DepositRecord& deposit : history.deposits) replayer_.add_requested_deposit(deposit);
+    for (const DepositRecord& deposit : history.deposits) {
+      replayer_.add_requested_deposit(deposit);
+      if (reference_replayer_) reference_replayer_->add_requested_deposit(deposit);
+    }
     for (const UpdateRecord& record : history.updates) {
       Coverage& coverage = extend_coverage(record.trader, history.run.last_height);
       // Runs that overlap get the same update. An account's first one credits the initial balance.
@@ -75,14 +90,12 @@ void FillChecker::find_missing_inputs(uint64_t unknown_envelope_count, std::span
   }
 }
 
-// The state that such a block leaves may differ from the model's, even if its updates do not.
-void FillChecker::note_old_version(const PublishedResult& result, size_t update_count) {
-  if (!has_old_genesis_ || result.block.version > protocol::last_frozen_version) return;
-  old_update_count_ += update_count;
-  if (old_version_.empty() && (update_count > 0 || !result.public_result.oracle_prices.empty())) {
-    old_version_ = fmt::format("block {} has protocol version {}, and the audit has the trading rules of version {}",
-                               height_, result.block.version, protocol::last_frozen_version + 1);
-  }
+// A difference is no violation: blocks of earlier rules leave another state, even if their updates agree.
+void FillChecker::compare_with_reference(const PublishedResult& result, std::span<const ExecutedOrder> orders,
+                                         std::span<const UpdateRecord* const> updates) {
+  if (!reference_replayer_) return;
+  if (reference_replayer_->replay_block(result, orders, updates)) return reference_replayer_.reset();
+  last_reference_height_ = height_;
 }
 
 Objection FillChecker::find_neglected_account() {
@@ -102,7 +115,9 @@ Objection FillChecker::recompute_block(const PublishedResult& result, std::span<
                                        std::span<const UpdateRecord* const> updates) {
   for (const ExecutedOrder& order : orders) extend_coverage(order.trader, order.run_last_height);
   if (Objection objection = replayer_.replay_block(result, orders, updates)) return objection;
-  if (Objection objection = find_fund_payment(updates)) return objection;
+  compare_with_reference(result, orders, updates);
+  // The fund paid under earlier rules, and still pays for the bankruptcies that they have left.
+  if (Objection objection = last_reference_height_ ? std::nullopt : find_fund_payment(updates)) return objection;
   const auto is_covered = [&](const Coverage& coverage) {
     return coverage.covered_height == 0 || coverage.covered_height >= height_;
   };
@@ -115,11 +130,6 @@ void FillChecker::find_missing_updates() {
     Coverage& coverage = coverages_[trader];
     coverage.update_height = height_;
     if (coverage.received_height == height_ || height_ > coverage.covered_height || !missing_input_.empty()) continue;
-    if (!old_version_.empty()) {
-      stop_cause_ =
-          fmt::format("from height {} on, because {} (trader {} lacks its update)", height_, old_version_, trader);
-      return;
-    }
     findings_.add_violation(Promise::no_silence, "trader {} never got its update of height {}", trader, height_);
   }
 }
@@ -140,13 +150,11 @@ void FillChecker::check_block(const PublishedResult& result, const BlockOrders& 
   const std::vector<const UpdateRecord*> updates = collect_records(records);
   if (stop_cause_.empty()) {
     find_missing_inputs(count_unknown_orders(result, orders) - count_setup_copies(orders, arrivals), updates);
-    note_old_version(result, updates.size());
     if (const Objection objection = recompute_block(result, orders.executed, updates)) {
-      const std::string& excuse = missing_input_.empty() ? old_version_ : missing_input_;
-      if (excuse.empty())
+      if (missing_input_.empty())
         findings_.add_violation(Promise::determinism, "wrong result at height {}: {}", height_, *objection);
       stop_cause_ = fmt::format("from height {} on, because {}", height_,
-                                excuse.empty() ? "its result is wrong" : fmt::format("{} ({})", excuse, *objection));
+                                missing_input_.empty() ? "its result is wrong" : fmt::format("{} ({})", missing_input_, *objection));
     } else {
       find_missing_updates();
     }
@@ -172,10 +180,11 @@ void FillChecker::finish(bool is_strict) {
       findings_.add_note(text);
     }
   }
-  if (old_update_count_ > 0 && stop_cause_.empty()) {
-    findings_.add_note(
-        fmt::format("{} updates are from blocks before protocol version {}, and agree with that version's rules",
-                    old_update_count_, protocol::last_frozen_version + 1));
+  if (last_reference_height_) {
+    findings_.add_note(fmt::format(
+        "the chain started before protocol version {}, so the node's own exchange has recomputed its updates; the "
+        "reference model agrees up to height {}",
+        protocol::last_frozen_version + 1, *last_reference_height_));
   }
   findings_.add_count("updates_recomputed", update_count_);
   findings_.add_count("funding_rates_recomputed", funding_rate_count_);

@@ -1,6 +1,6 @@
 // P2: recomputes every account's update of each block from the recorded orders, and compares it with the one received.
 // The first difference ends the recomputation, because every later state depends on it. It is a violation only while
-// the histories hold every input of the exchange and the chain has traded under the reference model's rules alone.
+// the histories hold every input of the exchange.
 #pragma once
 
 #include <set>
@@ -12,7 +12,10 @@ namespace tuvalo::audit {
 
 class FillChecker {
  public:
-  FillChecker(const Genesis& genesis, const InitialAccounts& accounts, Findings& findings);
+  // The reference model has only the current rules, so `make_upgrade_model` recomputes a chain that started under
+  // earlier ones. It may be null for any other chain.
+  FillChecker(const Genesis& genesis, const InitialAccounts& accounts, Findings& findings,
+              ModelFactory make_upgrade_model = nullptr);
 
   // `orders.executed` is in execution order.
   void check_block(const PublishedResult& result, const BlockOrders& orders, std::span<const HeightRecords> records,
@@ -31,7 +34,8 @@ class FillChecker {
   std::vector<const UpdateRecord*> collect_records(std::span<const HeightRecords> records);
   uint64_t count_setup_copies(const BlockOrders& orders, const BlockArrivals& arrivals);
   void find_missing_inputs(uint64_t unknown_envelope_count, std::span<const UpdateRecord* const> updates);
-  void note_old_version(const PublishedResult& result, size_t update_count);
+  void compare_with_reference(const PublishedResult& result, std::span<const ExecutedOrder> orders,
+                              std::span<const UpdateRecord* const> updates);
   Objection recompute_block(const PublishedResult& result, std::span<const ExecutedOrder> orders,
                             std::span<const UpdateRecord* const> updates);
   Objection find_neglected_account();
@@ -40,17 +44,17 @@ class FillChecker {
 
   Findings& findings_;
   BlockReplayer replayer_;
-  bool has_old_genesis_;  // Otherwise the current rules execute epoch 0 too, whose blocks have version 1.
+  // On a chain that started under earlier rules: the reference model, until it first differs.
+  std::optional<BlockReplayer> reference_replayer_;
+  std::optional<Height> last_reference_height_;
   Height height_ = 0;
   std::vector<Coverage> coverages_;  // By trader.
   std::map<TraderIndex, Height> insolvent_since_;
   uint64_t setup_envelope_count_ = 0;
   std::set<Hash> setup_order_ids_;
   std::string missing_input_;  // The first that the histories lack.
-  std::string old_version_;    // Names the first block that traded under earlier rules.
   std::string stop_cause_;
   uint64_t update_count_ = 0;
-  uint64_t old_update_count_ = 0;
   uint64_t skipped_block_count_ = 0;
   uint64_t skipped_update_count_ = 0;
   uint64_t funding_rate_count_ = 0;

@@ -231,24 +231,6 @@ TEST_P(PlantedTrade, FillNumberThatSkipsOne) {
   expect_violation_if_planted("for trader 1, expected first_fill_number to be 2, got 3");
 }
 
-TEST_F(ScriptedChain, DifferenceAfterABlockOfEarlierRulesIsNeitherAPassNorAViolation) {
-  genesis_.protocol_version = result_.block.version = protocol::last_frozen_version;
-  checker_.emplace(genesis_, InitialAccounts{trader_count, initial_balance}, findings_);
-  advance_block();
-  result_.block.version = protocol::latest_protocol_version;
-  execute_trade(0, 1, 100);
-  advance_block();
-  execute_trade(0, 1, 100);
-  reported_balances_[0] = Money(1);
-  advance_block();
-  checker_->finish(false);
-  EXPECT_EQ(findings_.get_violation_count(), 0);
-  EXPECT_EQ(findings_.get_count("updates_recomputed"), 2);
-  EXPECT_EQ(findings_.get_count("blocks_not_recomputed"), 1);
-  checker_->finish(true);
-  EXPECT_THAT(findings_.get_messages(), testing::ElementsAre(testing::HasSubstr("block 1 has protocol version 3")));
-}
-
 TEST_P(PlantedTrade, WrongBalanceAfterPricesInEpochZeroOfANewChain) {
   result_.block.version = protocol::first_protocol_version;
   advance_block();

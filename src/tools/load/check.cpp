@@ -4,6 +4,7 @@
 
 #include "audit/audit.hpp"
 #include "devnet/funding.hpp"
+#include "load/upgrade_model.hpp"
 #include "net/http.hpp"
 
 namespace tuvalo::load {
@@ -72,8 +73,8 @@ Result<> report_findings(const audit::Findings& findings, size_t node_count, std
   const uint64_t skipped_count = findings.get_count("updates_not_recomputed");
   if (findings.get_count("blocks_not_recomputed") > 0) {
     return make_error(
-        "check inconclusive: a result differs from the recomputed one, which a missing history or an earlier protocol "
-        "version could explain (see the note). {} of {} account updates were recomputed. Name the history of every run "
+        "check inconclusive: a result differs from the recomputed one, which a missing history "
+        "could explain (see the note). {} of {} account updates were recomputed. Name the history of every run "
         "with --history",
         recomputed_count, recomputed_count + skipped_count);
   }
@@ -97,7 +98,8 @@ Result<> run_check(const CheckOptions& options, std::ostream& output, std::ostre
                              .accounts = {devnet.header.trader_count, devnet.header.initial_balance.value},
                              .catch_up_timeout = std::chrono::seconds(options.catch_up_timeout_seconds),
                              .clock_tolerance_ms = options.clock_tolerance_ms,
-                             .is_strict = options.is_strict};
+                             .is_strict = options.is_strict,
+                             .make_upgrade_model = make_upgrade_model};
   inputs.accounts.registration_order = TUVALO_TRY(devnet::read_registration_order(devnet));
   audit::Findings findings;
   try {
