@@ -1,5 +1,7 @@
 #include "sim/checker.hpp"
 
+#include "protocol/bundle.hpp"
+
 #include <spdlog/spdlog.h>
 
 #include "consensus/restart_rule.hpp"
@@ -64,6 +66,8 @@ void Checker::record_effects(const execution::BlockResult& result) {
       }
       check_stream_order(executions_.at(outcome.order_id));
       check_drop(executions_.at(outcome.order_id));
+      check_cancel_priority(update, outcome);
+      check_bundle(executions_.at(outcome.order_id));
     }
     fill_count_ += std::ranges::count_if(
         update.events, [](const auto& event) { return std::holds_alternative<protocol::FillEvent>(event); });
@@ -76,13 +80,44 @@ void Checker::record_effects(const execution::BlockResult& result) {
   }
 }
 
-void Checker::on_signed(const protocol::OrderId& order_id, const protocol::PublicKey& signer,
+void Checker::on_signed(const protocol::OrderId& order_id, const crypto::SignedBundle& bundle,
                         const protocol::Action& action, bool is_trader_faulty) {
   const auto* body = std::get_if<protocol::AccountAction>(&action.body);
-  if (body == nullptr || protocol::is_named_cancel(body->operation)) return;
+  if (body == nullptr) return;
+  if (const auto* cancel = std::get_if<protocol::CancelOrder>(std::get_if<protocol::TradingAction>(&body->operation))) {
+    cancels_.emplace(order_id, *cancel);
+    return;
+  }
   if (body->stream.sequence == 0) return fail("P3: a client signed an action that is in no stream");
-  const StreamKey stream{body->account, signer, body->stream.id};
-  ordered_actions_.emplace(order_id, OrderedAction{stream, body->stream.sequence, is_trader_faulty});
+  const StreamKey stream{body->account, bundle.signer, body->stream.id};
+  ordered_actions_.emplace(order_id, OrderedAction{stream, body->stream.sequence, is_trader_faulty, bundle.salt, protocol::decode_bundle_header(bundle.header).is_atomic});
+}
+
+void Checker::check_cancel_priority(const protocol::AccountUpdate& update, const protocol::OrderOutcome& outcome) {
+  const auto cancel = cancels_.find(outcome.order_id);
+  if (cancel == cancels_.end() || (outcome.refusal && outcome.refusal != protocol::Refusal(protocol::TradingRefusal::unknown_order)))
+    return;
+  const protocol::ClientOrderId id = cancel->second.client_order_id;
+  for (const protocol::TradingEvent& event : update.events) {
+    const auto* accepted = std::get_if<protocol::OrderAcceptedEvent>(&event);
+    if (accepted != nullptr && accepted->order.client_order_id == id) return;
+    const auto* fill = std::get_if<protocol::FillEvent>(&event);
+    const auto* change = std::get_if<protocol::OrderModifiedEvent>(&event);
+    if ((fill != nullptr && fill->client_order_id == id) || (change != nullptr && change->client_order_id == id))
+      fail("P2: a resting order traded or changed at height {}, which holds its cancel", update.height);
+  }
+}
+
+void Checker::check_bundle(const Execution& execution) {
+  const auto found = ordered_actions_.find(execution.outcome.order_id);
+  if (found == ordered_actions_.end()) return;
+  const OrderedAction& action = found->second;
+  const auto& [first, first_sequence] = bundle_heads_.try_emplace(action.bundle_salt, execution, action.sequence).first->second;
+  // The cancels of a bundle that waited have their positions in an earlier part of the chain.
+  if (execution.height != first.height || execution.outcome.position - first.outcome.position > action.sequence - first_sequence)
+    fail("P2: another action came between those of a bundle at height {}", execution.height);
+  if (action.is_atomic && execution.outcome.refusal.has_value() != first.outcome.refusal.has_value())
+    fail("P2: an atomic bundle took effect in part at height {}", execution.height);
 }
 
 void Checker::check_stream_order(const Execution& execution) {

@@ -41,7 +41,7 @@ class Checker {
   void on_executed(size_t host, const execution::BlockResultPtr& result);
   // P3: the action executes before the later ones of its stream or not at all. A faulty trader may go back in a stream
   // that the chain has forgotten.
-  void on_signed(const protocol::OrderId& order_id, const protocol::PublicKey& signer, const protocol::Action& action,
+  void on_signed(const protocol::OrderId& order_id, const crypto::SignedBundle& bundle, const protocol::Action& action,
                  bool is_trader_faulty);
   // P3: the action has not executed and never does.
   void on_dropped(const protocol::OrderId& order_id);
@@ -77,12 +77,18 @@ class Checker {
     StreamKey stream;
     uint64_t sequence = 0;
     bool is_trader_faulty = false;
+    crypto::Salt bundle_salt{};
+    bool is_atomic = false;
   };
   struct StreamHead {
     uint64_t sequence = 0;
     protocol::Height height;
   };
 
+  // P2: the cancel of a resting order precedes every action of its block.
+  void check_cancel_priority(const protocol::AccountUpdate& update, const protocol::OrderOutcome& outcome);
+  // P2: a bundle's actions other than cancels execute together, and if it is atomic all or none take effect.
+  void check_bundle(const Execution& execution);
   void check_stream_order(const Execution& execution);
   void check_drop(const Execution& execution);
   void report(const std::string& violation);
@@ -98,6 +104,8 @@ class Checker {
   std::map<protocol::Height, execution::BlockResultPtr> results_;
   std::map<protocol::OrderId, Execution> executions_;
   std::map<protocol::OrderId, OrderedAction> ordered_actions_;
+  std::map<protocol::OrderId, protocol::CancelOrder> cancels_;
+  std::map<crypto::Salt, std::pair<Execution, uint64_t>> bundle_heads_;  // The first action to execute, and its sequence.
   std::map<StreamKey, StreamHead> stream_heads_;
   std::set<protocol::OrderId> dropped_ids_;
   std::set<protocol::ValidatorIndex> slashed_;

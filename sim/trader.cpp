@@ -10,6 +10,15 @@ namespace {
 
 std::string format_id(const OrderId& id) { return to_hex(std::span(id).first(4)); }
 
+// Keeps the cancels, followed by the placements as post-only orders.
+void convert_to_ladder(std::vector<AccountOperation>& operations) {
+  std::erase_if(operations, [](AccountOperation& operation) {
+    return !is_named_cancel(operation) && !std::holds_alternative<PlaceOrder>(std::get<TradingAction>(operation));
+  });
+  for (AccountOperation& operation : std::ranges::stable_partition(operations, is_named_cancel))
+    std::get<PlaceOrder>(std::get<TradingAction>(operation)).time_in_force = TimeInForce::post_only;
+}
+
 }  // namespace
 
 Trader::Trader(Cluster& cluster, HostId host, const TraderOptions& options)
@@ -81,9 +90,10 @@ void Trader::submit_batch() {
   Scheduler& scheduler = cluster_.scheduler;
   std::vector<AccountOperation> operations(2 + scheduler.draw(scheduler.draw_chance(90) ? 4 : 40));
   for (AccountOperation& operation : operations) operation = draw_action();
-  const client::BatchResult ids =
-      client_->submit_batch(keys_.get_account_id(), operations,
-                            {.requires_predecessor = scheduler.draw_chance(5), .is_atomic = scheduler.draw_chance(10)});
+  const bool is_atomic = scheduler.draw_chance(30);
+  if (is_atomic && scheduler.draw_chance(80)) convert_to_ladder(operations);
+  const client::BatchResult ids = client_->submit_batch(
+      keys_.get_account_id(), operations, {.requires_predecessor = scheduler.draw_chance(5), .is_atomic = is_atomic});
   for (const OrderId& id : ids.value_or(std::vector<OrderId>())) track(id);
 }
 
@@ -106,7 +116,7 @@ void Trader::submit_faulty_bundle() {
 }
 
 void Trader::on_signed(const client::OrderRef& order, const client::SignedAction& action) {
-  checker_.on_signed(order.id, action.bundle->signer, action.decode().value(), is_faulty_);
+  checker_.on_signed(order.id, *action.bundle, action.decode().value(), is_faulty_);
   if (action.index == 0) cluster_.promises.on_signed(*action.bundle);
 }
 

@@ -21,9 +21,11 @@ struct Scenario {
   int warm_up_block_count = 20;
   bool has_cold_settler = false;  // as after a restart or an epoch change
   size_t lane_count = 1;          // Consecutive batches take different lanes, and no arrival ranks restore their order.
+  bool has_bundles = true;  // A trader's actions of one instant share a bundle.
 };
 
 const Scenario normal_150k{{.rate_schedule = {{0, 150'000}}}, 100};
+const Scenario single_150k{.options = normal_150k.options, .warm_up_block_count = 100, .has_bundles = false};
 const Scenario normal_400k{{.rate_schedule = {{0, 400'000}}}};
 const Scenario reordered_400k{.options = normal_400k.options, .lane_count = 4};
 // Prices fall 5 s into the workload, and the next oracle reports come within the first 20 timed blocks.
@@ -34,7 +36,7 @@ const Scenario cold_cascade_150k{cascade_150k.options, cascade_150k.warm_up_bloc
 class Workload {
  public:
   explicit Workload(const Scenario& scenario)
-      : source_(trace::make_workload(scenario.options).value()), chain(make_genesis()) {
+      : source_(trace::make_workload(scenario.options).value()), has_bundles_(scenario.has_bundles), chain(make_genesis()) {
     const trace::TraceHeader& header = source_->get_header();
     for (size_t market = 0; market < header.markets.size(); ++market)
       chain.prices[market] = header.markets[market].initial_price;
@@ -84,16 +86,25 @@ class Workload {
       if (const auto* deposit = std::get_if<trace::Deposit>(&event.payload))
         chain.deposit(trader.get_account_id(), deposit->amount);
       if (const auto* action = std::get_if<TradingAction>(&event.payload)) {
-        // Execution takes signatures from the verdict, so none is made.
+        if (!has_bundles_ || event.trader != last_event_.trader || event.time_us != last_event_.time_us ||
+            open_bundle_.size() == crypto::max_bundle_slot_count / 2)
+          submit_bundle();
+        last_event_ = event;
         const StreamPosition position{
             .id = event.trader, .sequence = ++sequences_[event.trader], .awaited_count = sent_counts[event.trader]++};
-        const Action plaintext{chain.get_expiry(), AccountAction{trader.get_account_id(), *action, position}};
-        crypto::SignedBundle bundle = encode_bundle(plaintext);
-        bundle.signer = trader.account_key.get_public_key();
-        bundle.salt = chain.random.generate_bytes<16>();
-        chain.submit(bundle);
+        open_bundle_.push_back({chain.get_expiry(), AccountAction{trader.get_account_id(), *action, position}});
       }
     }
+    submit_bundle();
+  }
+
+  // Execution takes signatures from the verdict, so none is made.
+  void submit_bundle() {
+    if (open_bundle_.empty()) return;
+    crypto::SignedBundle bundle = encode_bundle(std::exchange(open_bundle_, {}));
+    bundle.signer = traders_[last_event_.trader].account_key.get_public_key();
+    bundle.salt = chain.random.generate_bytes<16>();
+    chain.submit(bundle);
   }
 
   FullBlock split_batches(FullBlock block, std::span<const crypto::PlainBundlePtr> orders, size_t lane_count) {
@@ -114,6 +125,9 @@ class Workload {
   std::map<uint64_t, uint64_t> sequences_;  // by trader
   uint64_t end_us_ = 0;
   uint64_t batch_count_ = 0;
+  bool has_bundles_;
+  std::vector<Action> open_bundle_;
+  trace::TraceEvent last_event_;  // of `open_bundle_`
 
  public:
   ExecutedChain chain;
@@ -158,6 +172,7 @@ void execute_blocks(benchmark::State& bench, const Scenario* scenario) {
     bench.SetIterationTime(row["total_ms"] / 1'000);
     follower.follow_block(opened);
     row["follow_ms"] = read_clock_ms(bench.range(0)) - start_ms;
+    row["orders"] = result->header.order_count;
     row["outputs"] = result->header.output_count;
     row["updates"] = static_cast<double>(result->updates.get_updates().size());
     row["update_bytes"] = static_cast<double>(encode(result->updates.get_updates()).size());
@@ -185,6 +200,7 @@ void configure_benchmark(benchmark::internal::Benchmark* bench) {
   bench->Arg(1)->Arg(4)->Iterations(timed_block_count)->Repetitions(3)->UseManualTime()->Unit(benchmark::kMillisecond);
 }
 BENCHMARK_CAPTURE(execute_blocks, normal_150k, &normal_150k)->Apply(configure_benchmark);
+BENCHMARK_CAPTURE(execute_blocks, single_150k, &single_150k)->Apply(configure_benchmark);
 BENCHMARK_CAPTURE(execute_blocks, normal_400k, &normal_400k)->Apply(configure_benchmark);
 BENCHMARK_CAPTURE(execute_blocks, reordered_400k, &reordered_400k)->Apply(configure_benchmark);
 BENCHMARK_CAPTURE(execute_blocks, cascade_150k, &cascade_150k)->Apply(configure_benchmark);

@@ -100,15 +100,19 @@ class BlockOpener {
   static void open_bundle(const DecryptedBatch& batch, const crypto::OpenedBundle& bundle,
                           std::vector<BundledAction>& actions, std::span<OpenedOrder> orders) {
     const bool is_well_formed = decode_bundle(batch.get_view(bundle), actions);
-    if (!is_well_formed) actions.push_back({{decode_bundle_header(bundle.entry.header).expiry}});
+    const BundleHeader header = decode_bundle_header(bundle.entry.header);
+    if (!is_well_formed) actions.push_back({{header.expiry}});
     for (const auto& [action, slot_index] : actions) {
       const size_t index = bundle.first_index + slot_index;
       orders[index] = {.is_valid = true,
                        .is_well_formed = is_well_formed,
                        .action = action,
                        .signer = bundle.entry.signer,
-                       .id = batch.commitments[index]};
+                       .id = batch.commitments[index],
+                       .is_atomic = header.is_atomic};
     }
+    for (OpenedOrder& slot : orders.subspan(bundle.first_index + 1, bundle.entry.slot_count - 1))
+      slot.continues_bundle = true;
   }
 
   KeyRing keys_;

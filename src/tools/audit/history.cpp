@@ -25,7 +25,7 @@ void add_record(RecordsByHeight& records, const PromiseRecord& promise) {
   records[promise.height].promises.push_back(promise);
 }
 
-// Before version 3 an order has a TradingAction and no stream position. Before version 4 it has no `sequencing`.
+// Before version 3 an order has a TradingAction and no stream position. Before version 4 it ends with `saved_height`.
 OrderRecord read_old_order(std::string_view& input, char version) {
   uint8_t record_index = 0;
   OrderRecord order{};

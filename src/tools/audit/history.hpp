@@ -42,8 +42,9 @@ struct OrderRecord {
   int64_t resolution_time_us;
   Height saved_height;
   std::optional<Preconfirmation> sequencing{};
+  std::optional<Hash> atomic_bundle_id{};
   TUVALO_FIELDS(id, trader, expiry_height, expiry_time_ms, action, stream, intended_time_us, preconfirmation, refusal,
-                resolution, resolution_time_us, saved_height, sequencing)
+                resolution, resolution_time_us, saved_height, sequencing, atomic_bundle_id)
 };
 
 struct UpdateRecord {

@@ -125,6 +125,7 @@ void OrderLedger::add_block(const CertifiedBlock& block, const HeightRecords& re
     const OrderRecord& record = order->record;
     orders.executed.push_back({outcome->position, record.trader, record.id, record.expiry_time_ms, record.action,
                                outcome->refusal, records.run.last_height, order->arrival});
+    orders.executed.back().atomic_bundle_id = record.atomic_bundle_id;
     streams_.add_executed_order(record, height_, orders.executed.back());
     order->may_have_waited = orders.executed.back().may_have_waited;
   }

@@ -39,8 +39,9 @@ struct OrderRecord {
   Duration resolution_time{};
   protocol::Height saved_height;                    // If `resolution` is finalized.
   std::optional<PreconfirmationRecord> sequencing;  // The promise that fixed its priority.
+  std::optional<protocol::OrderId> atomic_bundle_id;  // The first id of its bundle, if that is atomic.
   TUVALO_FIELDS(id, trader, expiry, action, stream, intended_time, preconfirmation, refusal, resolution,
-                resolution_time, saved_height, sequencing)
+                resolution_time, saved_height, sequencing, atomic_bundle_id)
 
   // The lowest height at which the order may execute.
   protocol::Height get_first_height() const;

@@ -95,7 +95,7 @@ class LoadRun {
         clients_(
             runtime_,
             {clock_, signing_pool_, signs_on_pool(options), std::move(verifier), monitor_, priority_, history,
-             max_unresolved_count / thread_count_, std::chrono::microseconds(std::max(options.send_interval_us, 1U))},
+             max_unresolved_count / thread_count_, std::chrono::microseconds(std::max(options.send_interval_us, 1U)), options.sends_atomic_bundles},
             options, thread_count_) {}
   ~LoadRun() { runtime_.stop(); }
 

@@ -46,6 +46,7 @@ struct Options {
   // With zero, the connection threads sign, unless `max_bundle_size` is 1.
   uint32_t signing_thread_count = 0;
   uint32_t max_bundle_size = 128;  // As ClientOptions::max_bundle_size.
+  bool sends_atomic_bundles = false;
   // SDK clients of this shard, at most one per trader. Zero is at least 64 over all shards; see client_plan.hpp.
   uint32_t connection_count = 0;
   // A generated trader with a higher mean rate gets several clients, because one thread cannot seal its bursts in time.

@@ -44,6 +44,15 @@ uint64_t OrderTracker::find_free_tag() {
   }
 }
 
+void OrderTracker::reserve_consecutive_tags(size_t count) {
+  next_tag_ = find_free_tag();
+  for (size_t free_count = 0; free_count < count; ++next_tag_) {
+    if (next_tag_ == slots_.size()) slots_.emplace_back();
+    free_count = slots_[next_tag_] ? 0 : free_count + 1;
+  }
+  next_tag_ -= count;
+}
+
 void OrderTracker::reject_order(uint64_t tag, std::string_view reason) {
   ++statistics_.refusal_counts["client_" + std::string(reason)];
   resolve_order(tag, Resolution::not_sent, get_elapsed());
@@ -144,6 +153,7 @@ void OrderTracker::on_signed(const client::OrderRef& order, const client::Signed
   record.expiry = header.expiry;
   record.stream = header.get_stream_position(action.index);
   record.has_left = true;
+  if (header.is_atomic) record.atomic_bundle_id = get_order(order.tag - action.index).id;
   ++statistics_.bundled_order_count;
   statistics_.bundle_count += action.index == 0;
 }

@@ -47,6 +47,8 @@ class OrderTracker final : public client::Listener {
 
   // Counts the order as sent now, and returns the tag to submit it with. on_signed() sets its id, expiry and stream.
   uint64_t add_order(const OrderRecord& order, OrderOrigin origin = {});
+  // The next `count` calls of add_order() return consecutive tags.
+  void reserve_consecutive_tags(size_t count);
   // The order never left this process.
   void reject_order(uint64_t tag, std::string_view reason);
   size_t get_unresolved_count() const { return used_slot_count_ - saved_orders_.size(); }

@@ -10,6 +10,22 @@ namespace {
 // After this many orders the loop reads its sockets, so a burst does not delay the replies to its first orders.
 constexpr size_t max_orders_per_task = 256;
 
+// The number of the first `actions` that one trader sends at once and that form an atomic bundle, or 0.
+size_t count_atomic_actions(std::span<const ScheduledAction> actions) {
+  using namespace protocol;
+  size_t count = 0;
+  bool has_placement = false;
+  // An action takes at most two slots.
+  for (const auto& [trader, time, operation] : actions.first(std::min(actions.size(), crypto::max_bundle_slot_count / 2))) {
+    const auto* order = std::get_if<PlaceOrder>(std::get_if<TradingAction>(&operation));
+    const bool fits = order != nullptr ? is_passive(*order) : is_named_cancel(operation) && !has_placement;
+    if (!fits || trader != actions[0].trader || time != actions[0].intended_time) break;
+    has_placement = order != nullptr;
+    ++count;
+  }
+  return has_placement ? count : 0;
+}
+
 }  // namespace
 
 Result<> Sender::add_client(client::ClientOptions options, const std::vector<const Trader*>& traders) {
@@ -73,8 +89,12 @@ void Sender::send_due_orders() {
     const bool continues_batch = next.trader == last_sent_.trader && next.intended_time == last_sent_.intended_time;
     if (sent_count >= max_orders_per_task + (continues_batch ? crypto::max_bundle_slot_count : 0))
       return loop_.post([this] { send_due_orders(); });
-    send_order(last_sent_ = next);
-    if (++next_index_ == chunks_.front().size()) {
+    last_sent_ = next;
+    const auto remaining = std::span(chunks_.front()).subspan(next_index_);
+    const size_t atomic_count = context_.sends_atomic_bundles ? count_atomic_actions(remaining) : 0;
+    atomic_count > 0 ? send_atomic_bundle(remaining.first(atomic_count)) : send_order(next);
+    next_index_ += std::max<size_t>(atomic_count, 1);
+    if (next_index_ == chunks_.front().size()) {
       chunks_.pop_front();
       next_index_ = 0;
     }
@@ -90,6 +110,24 @@ void Sender::send_order(const ScheduledAction& scheduled) {
           ? tl::unexpected(client::SubmitError::too_many_pending_orders)
           : clients_[trader->client_index]->enqueue(trader->account, action, {.tag = tag});
   if (!queued) tracker_.reject_order(tag, get_name(queued.error()));
+}
+
+void Sender::send_atomic_bundle(std::span<const ScheduledAction> actions) {
+  const Trader& trader = *actions.front().trader;
+  tracker_.reserve_consecutive_tags(actions.size());
+  std::vector<protocol::AccountOperation> operations;
+  std::vector<uint64_t> tags;
+  for (const ScheduledAction& scheduled : actions) {
+    operations.push_back(scheduled.action);
+    tags.push_back(tracker_.add_order(
+        {.trader = trader.index, .action = scheduled.action, .intended_time = scheduled.intended_time}, trader.origin));
+  }
+  const client::BatchResult ids =
+      tracker_.get_unresolved_count() > context_.max_unresolved_count
+          ? tl::unexpected(client::SubmitError::too_many_pending_orders)
+          : clients_[trader.client_index]->submit_batch(trader.account, operations, {.first_tag = tags[0], .is_atomic = true});
+  if (ids) return;
+  for (const uint64_t tag : tags) tracker_.reject_order(tag, get_name(ids.error()));
 }
 
 }  // namespace tuvalo::load

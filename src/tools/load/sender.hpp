@@ -34,6 +34,7 @@ struct SenderContext {
   HistoryWriter* history = nullptr;
   size_t max_unresolved_count = 0;  // Further orders are rejected without being sent.
   Duration send_interval{};
+  bool sends_atomic_bundles = false;
 };
 
 // Call it from one thread other than its loop's. Destroy it after the runtime has stopped.
@@ -68,6 +69,7 @@ class Sender {
  private:
   void send_due_orders();
   void send_order(const ScheduledAction& scheduled);
+  void send_atomic_bundle(std::span<const ScheduledAction> actions);
 
   net::Loop& loop_;
   SenderContext context_;
