@@ -73,7 +73,7 @@ TEST_F(BundleTest, AnAtomicBundleReplacesALadder) {
 
 TEST_F(BundleTest, OneRefusalPlacesNoOrderAndUsesNoId) {
   ASSERT_EQ(run_bundle({make_bid(1)}), "ok");
-  EXPECT_EQ(run_bundle({CancelOrder{1, 0}, make_bid(2), make_bid(3, 1'000'000'000), make_bid(4)}),
+  EXPECT_EQ(run_bundle({CancelOrder{1, 0}, make_bid(2), make_bid(3, 1'000'000), make_bid(4)}),
             "ok bundle_failed insufficient_margin bundle_failed");
   EXPECT_EQ(chain.find_update(alice.get_account_id())->events.size(), 1);
   EXPECT_EQ(run_bundle({make_bid(2), make_bid(2)}), "bundle_failed duplicate_client_order_id");
