@@ -90,12 +90,14 @@ void Checker::on_signed(const protocol::OrderId& order_id, const crypto::SignedB
   }
   if (body->stream.sequence == 0) return fail("P3: a client signed an action that is in no stream");
   const StreamKey stream{body->account, bundle.signer, body->stream.id};
-  ordered_actions_.emplace(order_id, OrderedAction{stream, body->stream.sequence, is_trader_faulty, bundle.salt, protocol::decode_bundle_header(bundle.header).is_atomic});
+  ordered_actions_.emplace(order_id, OrderedAction{stream, body->stream.sequence, is_trader_faulty, bundle.salt,
+                                                   protocol::decode_bundle_header(bundle.header).is_atomic});
 }
 
 void Checker::check_cancel_priority(const protocol::AccountUpdate& update, const protocol::OrderOutcome& outcome) {
   const auto cancel = cancels_.find(outcome.order_id);
-  if (cancel == cancels_.end() || (outcome.refusal && outcome.refusal != protocol::Refusal(protocol::TradingRefusal::unknown_order)))
+  if (cancel == cancels_.end() ||
+      (outcome.refusal && outcome.refusal != protocol::Refusal(protocol::TradingRefusal::unknown_order)))
     return;
   const protocol::ClientOrderId id = cancel->second.client_order_id;
   for (const protocol::TradingEvent& event : update.events) {
@@ -112,9 +114,11 @@ void Checker::check_bundle(const Execution& execution) {
   const auto found = ordered_actions_.find(execution.outcome.order_id);
   if (found == ordered_actions_.end()) return;
   const OrderedAction& action = found->second;
-  const auto& [first, first_sequence] = bundle_heads_.try_emplace(action.bundle_salt, execution, action.sequence).first->second;
+  const auto& [first, first_sequence] =
+      bundle_heads_.try_emplace(action.bundle_salt, execution, action.sequence).first->second;
   // The cancels of a bundle that waited have their positions in an earlier part of the chain.
-  if (execution.height != first.height || execution.outcome.position - first.outcome.position > action.sequence - first_sequence)
+  if (execution.height != first.height ||
+      execution.outcome.position - first.outcome.position > action.sequence - first_sequence)
     fail("P2: another action came between those of a bundle at height {}", execution.height);
   if (action.is_atomic && execution.outcome.refusal.has_value() != first.outcome.refusal.has_value())
     fail("P2: an atomic bundle took effect in part at height {}", execution.height);

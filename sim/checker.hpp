@@ -105,7 +105,8 @@ class Checker {
   std::map<protocol::OrderId, Execution> executions_;
   std::map<protocol::OrderId, OrderedAction> ordered_actions_;
   std::map<protocol::OrderId, protocol::CancelOrder> cancels_;
-  std::map<crypto::Salt, std::pair<Execution, uint64_t>> bundle_heads_;  // The first action to execute, and its sequence.
+  std::map<crypto::Salt, std::pair<Execution, uint64_t>>
+      bundle_heads_;  // The first action to execute, and its sequence.
   std::map<StreamKey, StreamHead> stream_heads_;
   std::set<protocol::OrderId> dropped_ids_;
   std::set<protocol::ValidatorIndex> slashed_;

@@ -1,6 +1,6 @@
 // The encoding of util/codec.hpp with variable-length integers. Each integer of more than one byte, the count of a list
-// included, is the shortest unsigned LEB128 of its value. A signed value n is first mapped to 2n, or to -2n - 1 if it is
-// negative. Byte arrays, enums, options and variants are unchanged. Every value has exactly one encoding.
+// included, is the shortest unsigned LEB128 of its value. A signed value n is first mapped to 2n, or to -2n - 1 if it
+// is negative. Byte arrays, enums, options and variants are unchanged. Every value has exactly one encoding.
 #pragma once
 
 #include <limits>
@@ -33,7 +33,8 @@ class CompactEncoder {
   void flush() { output_.write_bytes({pending_.data(), std::exchange(pending_size_, 0)}); }
 
   uint8_t* reserve(size_t size) {
-    if (pending_size_ + size > pending_.size()) [[unlikely]] flush();
+    if (pending_size_ + size > pending_.size()) [[unlikely]]
+      flush();
     return pending_.data() + pending_size_;
   }
 

@@ -27,7 +27,8 @@ TEST(CompactCodec, IntegersHaveTheirShortestEncoding) {
   expect_encoding<int32_t>(-65, {0x81, 1});
   expect_encoding<int64_t>(INT64_MIN, {0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 1});
   expect_encoding<int64_t>(INT64_MAX, {0xfe, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 1});
-  expect_encoding<std::vector<std::optional<std::variant<bool, uint64_t>>>>({std::nullopt, uint64_t{5}}, {2, 0, 1, 1, 5});
+  expect_encoding<std::vector<std::optional<std::variant<bool, uint64_t>>>>({std::nullopt, uint64_t{5}},
+                                                                            {2, 0, 1, 1, 5});
 }
 
 TEST(CompactCodec, AListLargerThanTheBufferRoundTrips) {

@@ -12,6 +12,8 @@ using exchange::PendingAction;
 namespace {
 
 constexpr size_t batch_size = exchange::prefetch_batch_size;
+// Of each bundle. The processor prefetches the rest of a longer one by itself.
+constexpr size_t max_prefetched_slots = 8;
 
 template <class T>
 using PrefetchBatch = boost::container::static_vector<T, batch_size>;
@@ -77,7 +79,8 @@ BlockActions admit_bundles(StateData& state, std::span<const BundleSlots> bundle
     bundles = bundles.subspan(batch.size());
     std::array<uint32_t, batch_size> id_hashes{};
     for (size_t index = 0; index < batch.size(); ++index) {
-      if (index < bundles.size()) exchange::prefetch_objects(bundles[index].first(1));
+      if (index < bundles.size())
+        exchange::prefetch_objects(bundles[index].first(std::min(bundles[index].size(), max_prefetched_slots)));
       id_hashes[index] = ReplayWindow::compute_hash(batch[index].front().id);
       state.replay_window.prefetch(batch[index].front().action.expiry.height, id_hashes[index]);
     }

@@ -21,7 +21,8 @@ PlaceOrder make_bid(ClientOrderId id, int64_t size = 1) {
 class BundleTest : public testing::Test {
  protected:
   // With a `first_sequence`, the bundle awaits every earlier action of stream 7.
-  crypto::SignedBundle sign(const std::vector<AccountOperation>& operations, bool is_atomic, uint64_t first_sequence = 0) {
+  crypto::SignedBundle sign(const std::vector<AccountOperation>& operations, bool is_atomic,
+                            uint64_t first_sequence = 0) {
     StreamPosition position;
     if (first_sequence != 0) position = {7, first_sequence, false, static_cast<uint16_t>(first_sequence - 1)};
     std::vector<Action> actions;
@@ -97,7 +98,8 @@ TEST_F(BundleTest, AnAtomicBundleOfAnotherShapeExecutesOnlyItsCancels) {
 
 TEST_F(BundleTest, WithoutTheFlagEachActionHasItsOwnOutcome) {
   const AuthorizeKey long_action{make_role_key("test/trade-key", 0).get_public_key(), UINT64_MAX};
-  EXPECT_EQ(run_bundle({make_bid(1), make_bid(1), long_action, make_bid(2)}, false), "ok duplicate_client_order_id ok  ok");
+  EXPECT_EQ(run_bundle({make_bid(1), make_bid(1), long_action, make_bid(2)}, false),
+            "ok duplicate_client_order_id ok  ok");
 }
 
 TEST_F(BundleTest, ABundleExecutesOnceAndOnlyWithEverySlotValid) {
@@ -156,7 +158,8 @@ TEST_F(BundleTest, NothingComesBetweenABundlesOrdersAndEverySnapshotContinuesIde
       const size_t cancel_count = random() % 3;
       std::vector<AccountOperation> operations;
       while (operations.size() < cancel_count) operations.emplace_back(CancelOrder{last_id - random() % 10, 0});
-      for (uint64_t left = 1 + random() % 4; left > 0; --left) operations.emplace_back(make_bid(++last_id, random() % 9));
+      for (uint64_t left = 1 + random() % 4; left > 0; --left)
+        operations.emplace_back(make_bid(++last_id, random() % 9));
       const bool is_atomic = random() % 2 == 0;
       const crypto::SignedBundle bundle = sign(operations, is_atomic, sequence);
       sequence += operations.size() - (random() % 10 == 0 ? 1 : 0);
@@ -173,7 +176,8 @@ TEST_F(BundleTest, NothingComesBetweenABundlesOrdersAndEverySnapshotContinuesIde
     const Effects effects =
         restored.apply(open_block(chain.blocks.back(), restored.get_cursor(), chain.keys, chain.pool).value());
     ASSERT_EQ(encode(restored), encode(chain.state));
-    for (const RawOutcome& outcome : effects.outcomes) ASSERT_TRUE(outcomes.try_emplace(outcome.order_id, block, outcome).second);
+    for (const RawOutcome& outcome : effects.outcomes)
+      ASSERT_TRUE(outcomes.try_emplace(outcome.order_id, block, outcome).second);
   }
   std::array<size_t, 2> atomic_counts{};  // refused, and placed
   for (const auto& [ids, is_atomic] : placements) {

@@ -21,7 +21,7 @@ struct Scenario {
   int warm_up_block_count = 20;
   bool has_cold_settler = false;  // as after a restart or an epoch change
   size_t lane_count = 1;          // Consecutive batches take different lanes, and no arrival ranks restore their order.
-  bool has_bundles = true;  // A trader's actions of one instant share a bundle.
+  bool has_bundles = true;        // A trader's actions of one instant share a bundle.
 };
 
 const Scenario normal_150k{{.rate_schedule = {{0, 150'000}}}, 100};
@@ -36,7 +36,9 @@ const Scenario cold_cascade_150k{cascade_150k.options, cascade_150k.warm_up_bloc
 class Workload {
  public:
   explicit Workload(const Scenario& scenario)
-      : source_(trace::make_workload(scenario.options).value()), has_bundles_(scenario.has_bundles), chain(make_genesis()) {
+      : source_(trace::make_workload(scenario.options).value()),
+        has_bundles_(scenario.has_bundles),
+        chain(make_genesis()) {
     const trace::TraceHeader& header = source_->get_header();
     for (size_t market = 0; market < header.markets.size(); ++market)
       chain.prices[market] = header.markets[market].initial_price;

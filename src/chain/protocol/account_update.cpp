@@ -35,7 +35,8 @@ bool has_advanced_stream(const std::optional<Refusal>& refusal) {
 void AccountUpdate::encode_to(Encoder& encoder) const {
   encoder.write(account, height, get_kind(*this));
   if (is_compact)
-    return visit_body(*this, [&](const auto&... fields) { CompactEncoder(encoder).write(fields..., first_fill_number); });
+    return visit_body(*this,
+                      [&](const auto&... fields) { CompactEncoder(encoder).write(fields..., first_fill_number); });
   visit_body(*this, [&](const auto&... fields) { encoder.write(fields...); });
   if (first_fill_number != 0) encoder.write(first_fill_number);
 }

@@ -16,7 +16,7 @@ struct AuditOptions {
   InitialAccounts accounts;
   std::chrono::seconds catch_up_timeout{30};
   uint64_t clock_tolerance_ms = 1'000;
-  bool is_strict = false;  // Fail unless the histories suffice to recompute every update.
+  bool is_strict = false;                     // Fail unless the histories suffice to recompute every update.
   ModelFactory make_upgrade_model = nullptr;  // See FillChecker.
 };
 

@@ -153,8 +153,9 @@ void FillChecker::check_block(const PublishedResult& result, const BlockOrders& 
     if (const Objection objection = recompute_block(result, orders.executed, updates)) {
       if (missing_input_.empty())
         findings_.add_violation(Promise::determinism, "wrong result at height {}: {}", height_, *objection);
-      stop_cause_ = fmt::format("from height {} on, because {}", height_,
-                                missing_input_.empty() ? "its result is wrong" : fmt::format("{} ({})", missing_input_, *objection));
+      stop_cause_ = fmt::format(
+          "from height {} on, because {}", height_,
+          missing_input_.empty() ? "its result is wrong" : fmt::format("{} ({})", missing_input_, *objection));
     } else {
       find_missing_updates();
     }

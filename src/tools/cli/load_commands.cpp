@@ -52,7 +52,7 @@ void add_workload_options(Command& command, load::Options& options) {
   command.add_option("--signing-threads", options.signing_thread_count,
                      "By default none, or with --max-bundle-size 1 one per core, at most 16");
   command.add_option("--atomic-bundles", options.sends_atomic_bundles,
-                   "Send a trader's cancels and post-only orders of one instant as atomic bundles");
+                     "Send a trader's cancels and post-only orders of one instant as atomic bundles");
   command.add_option("--max-bundle-size", options.max_bundle_size,
                      "The most orders that share a signature; 1 sends each order alone");
   command

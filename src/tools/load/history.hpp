@@ -37,8 +37,8 @@ struct OrderRecord {
   std::optional<protocol::AdmissionRefusal> refusal;
   Resolution resolution = Resolution::unresolved;
   Duration resolution_time{};
-  protocol::Height saved_height;                    // If `resolution` is finalized.
-  std::optional<PreconfirmationRecord> sequencing;  // The promise that fixed its priority.
+  protocol::Height saved_height;                      // If `resolution` is finalized.
+  std::optional<PreconfirmationRecord> sequencing;    // The promise that fixed its priority.
   std::optional<protocol::OrderId> atomic_bundle_id;  // The first id of its bundle, if that is atomic.
   TUVALO_FIELDS(id, trader, expiry, action, stream, intended_time, preconfirmation, refusal, resolution,
                 resolution_time, saved_height, sequencing, atomic_bundle_id)

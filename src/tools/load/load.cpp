@@ -92,11 +92,11 @@ class LoadRun {
         history_(history),
         signing_pool_(runtime_.create_pool("signing", choose_signing_thread_count(options), net::Priority::normal)),
         thread_count_(choose_connection_thread_count(options, workload_)),
-        clients_(
-            runtime_,
-            {clock_, signing_pool_, signs_on_pool(options), std::move(verifier), monitor_, priority_, history,
-             max_unresolved_count / thread_count_, std::chrono::microseconds(std::max(options.send_interval_us, 1U)), options.sends_atomic_bundles},
-            options, thread_count_) {}
+        clients_(runtime_,
+                 {clock_, signing_pool_, signs_on_pool(options), std::move(verifier), monitor_, priority_, history,
+                  max_unresolved_count / thread_count_,
+                  std::chrono::microseconds(std::max(options.send_interval_us, 1U)), options.sends_atomic_bundles},
+                 options, thread_count_) {}
   ~LoadRun() { runtime_.stop(); }
 
   Result<Report> run(std::ostream& output) {

@@ -16,7 +16,8 @@ size_t count_atomic_actions(std::span<const ScheduledAction> actions) {
   size_t count = 0;
   bool has_placement = false;
   // An action takes at most two slots.
-  for (const auto& [trader, time, operation] : actions.first(std::min(actions.size(), crypto::max_bundle_slot_count / 2))) {
+  for (const auto& [trader, time, operation] :
+       actions.first(std::min(actions.size(), crypto::max_bundle_slot_count / 2))) {
     const auto* order = std::get_if<PlaceOrder>(std::get_if<TradingAction>(&operation));
     const bool fits = order != nullptr ? is_passive(*order) : is_named_cancel(operation) && !has_placement;
     if (!fits || trader != actions[0].trader || time != actions[0].intended_time) break;
@@ -122,10 +123,10 @@ void Sender::send_atomic_bundle(std::span<const ScheduledAction> actions) {
     tags.push_back(tracker_.add_order(
         {.trader = trader.index, .action = scheduled.action, .intended_time = scheduled.intended_time}, trader.origin));
   }
-  const client::BatchResult ids =
-      tracker_.get_unresolved_count() > context_.max_unresolved_count
-          ? tl::unexpected(client::SubmitError::too_many_pending_orders)
-          : clients_[trader.client_index]->submit_batch(trader.account, operations, {.first_tag = tags[0], .is_atomic = true});
+  const client::BatchResult ids = tracker_.get_unresolved_count() > context_.max_unresolved_count
+                                      ? tl::unexpected(client::SubmitError::too_many_pending_orders)
+                                      : clients_[trader.client_index]->submit_batch(
+                                            trader.account, operations, {.first_tag = tags[0], .is_atomic = true});
   if (ids) return;
   for (const uint64_t tag : tags) tracker_.reject_order(tag, get_name(ids.error()));
 }

@@ -41,7 +41,8 @@ class UpgradeModel final : public audit::ExchangeModel {
     std::visit([](auto& exchange) { exchange.end_block(); }, exchange_);
     take_events();
     for (size_t market = 0; market < funding_times_ms_.size(); ++market) {
-      const MarketStatus status = std::visit([&](auto& exchange) { return exchange.get_market_status(market); }, exchange_);
+      const MarketStatus status =
+          std::visit([&](auto& exchange) { return exchange.get_market_status(market); }, exchange_);
       if (std::exchange(funding_times_ms_[market], status.funding_time_ms) != status.funding_time_ms)
         funding_rates_ppb_.emplace_back(market, status.funding_rate_ppb);
     }
@@ -54,7 +55,8 @@ class UpgradeModel final : public audit::ExchangeModel {
   void set_market(MarketId market, const MarketParameters& parameters) override {
     const bool is_new = market == get_market_count();
     const auto change_market = [&](auto& exchange) {
-      return is_new ? exchange.add_market(parameters).has_value() : exchange.update_market(market, parameters).has_value();
+      return is_new ? exchange.add_market(parameters).has_value()
+                    : exchange.update_market(market, parameters).has_value();
     };
     if (!std::visit(change_market, exchange_))
       throw std::runtime_error(fmt::format("market {} has invalid parameters", parameters.name));
@@ -62,7 +64,8 @@ class UpgradeModel final : public audit::ExchangeModel {
   }
 
   bool set_market_state(MarketId market, MarketState state, Price price) override {
-    return std::visit([&](auto& exchange) { return exchange.set_market_state(market, state, price).has_value(); }, exchange_);
+    return std::visit([&](auto& exchange) { return exchange.set_market_state(market, state, price).has_value(); },
+                      exchange_);
   }
   TradingResult set_oracle_price(MarketId market, Price price) override {
     return run_step([&](auto& exchange) { return exchange.set_oracle_price(market, price); });
@@ -82,7 +85,8 @@ class UpgradeModel final : public audit::ExchangeModel {
   std::optional<std::pair<size_t, TradingRefusal>> place_all_or_none(AccountIndex account,
                                                                      std::span<const PlaceOrder> orders) override {
     auto* live_exchange = std::get_if<exchange::Exchange>(&exchange_);
-    if (live_exchange == nullptr) throw std::runtime_error("a history holds an atomic bundle before protocol version 4");
+    if (live_exchange == nullptr)
+      throw std::runtime_error("a history holds an atomic bundle before protocol version 4");
     const auto result = live_exchange->place_all_or_none(account, orders);
     take_events();
     return result ? std::nullopt : std::optional(std::pair(result.error().index, result.error().refusal));

@@ -50,9 +50,11 @@ class UpgradeAudit : public testing::Test {
       audit::HeightRecords history;
       for (AccountUpdate update : result.updates.get_updates()) {
         const uint32_t trader = update.account == traders[0].get_account_id() ? 0 : 1;
-        if ((fault == Fault::wrong_old_update && height == old_height) || (fault == Fault::wrong_new_update && height == new_height))
+        if ((fault == Fault::wrong_old_update && height == old_height) ||
+            (fault == Fault::wrong_new_update && height == new_height))
           update.balance += Money(1);
-        if (fault != Fault::missing_new_update || height != new_height || trader == 0) history.updates.push_back({trader, update});
+        if (fault != Fault::missing_new_update || height != new_height || trader == 0)
+          history.updates.push_back({trader, update});
       }
       checker.check_block({*chain.blocks[index].block, {}, result.public_result}, orders[height], {&history, 1});
     }
@@ -73,8 +75,10 @@ TEST_F(UpgradeAudit, RecomputesBothRulesAndFindsEachWrongOrMissingUpdate) {
   using testing::ElementsAre;
   using testing::HasSubstr;
   EXPECT_THAT(run_audit(Fault::none), testing::IsEmpty());
-  EXPECT_THAT(run_audit(Fault::wrong_old_update), ElementsAre(HasSubstr(fmt::format("wrong result at height {}", old_height))));
-  EXPECT_THAT(run_audit(Fault::wrong_new_update), ElementsAre(HasSubstr(fmt::format("wrong result at height {}", new_height))));
+  EXPECT_THAT(run_audit(Fault::wrong_old_update),
+              ElementsAre(HasSubstr(fmt::format("wrong result at height {}", old_height))));
+  EXPECT_THAT(run_audit(Fault::wrong_new_update),
+              ElementsAre(HasSubstr(fmt::format("wrong result at height {}", new_height))));
   EXPECT_THAT(run_audit(Fault::missing_new_update), ElementsAre(HasSubstr("trader 1 never got its update")));
 }
 
