@@ -233,7 +233,11 @@ contract TuvaloBridge is BridgeAuthority, ReentrancyGuard {
     }
 
     /// @dev `amount` includes `fee`, which is the last part of a withdrawal: only a paid recipient earns it.
-    function _pay(Withdrawal calldata withdrawal, bytes32 leaf, uint256 maxAmount) private returns (uint256 amount, uint256 fee) {
+    function _pay(
+        Withdrawal calldata withdrawal,
+        bytes32 leaf,
+        uint256 maxAmount
+    ) private returns (uint256 amount, uint256 fee) {
         uint256 paidAmount = paidAmounts[leaf];
         amount = Math.min(withdrawal.amount - paidAmount, maxAmount);
         if (amount == 0) return (0, 0);

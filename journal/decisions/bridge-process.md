@@ -45,7 +45,12 @@ and a checkpoint from 257,000 to 262,000. The third change to the contract is a 
 ## When to lock
 
 A checkpoint beyond the validator's count is either forged or ahead of a lagging validator. Waiting for a block newer than the checkpoint would be exact, but a thief with a quorum of
-keys can halt the chain. So the process waits a quarter of the dispute period, counted only while its validator says that it is current.
+keys can halt the chain. So the process waits a quarter of the dispute period, counted only while its validator answers.
+
+The first version did not count the time in which the validator was catching up or outside the set, to avoid needless locks. A reading of it as the thief showed the hole: a quorum of keys can sign the
+proof of a block and withhold its body, or of an epoch without the honest validators, and so silence every bridge. Catching up now only doubles the wait, and membership comes from the executed state.
+
+The same reading found that the chain remembered a credited deposit by 32 bits. A thief could credit it to another account with the same checksum, and the sums would still agree. Once bridges have reported, it keeps 64 bits, which doubles a deposit's 5 bytes in the state.
 
 False deposits are caught by a sum and not by ids, since a thief can use any free id: the genesis funds plus all credits, against the contract's balance plus all it has paid. Deposits
 that are not credited yet are added to the first side. Otherwise a thief could cover a false credit with a real deposit for as long as finality takes, which is about one dispute period.

@@ -1,7 +1,7 @@
 // Each deposit is credited once and each withdrawal paid once, whatever fails, and the contract covers what is owed.
 import assert from "node:assert/strict";
 import { readFile, writeFile } from "node:fs/promises";
-import { join } from "node:path";
+import { dirname, join } from "node:path";
 import { test } from "node:test";
 
 import { privateKeyToAddress } from "viem/accounts";
@@ -181,6 +181,26 @@ async function checkSetChange(bridged, ledger) {
   await waitUntil("unbonding starts", async () => (await fetchOperator()).unbonding[0].release_height !== null);
 }
 
+async function checkKeyRotation(bridged, ledger) {
+  const { devnet, bridges, validators } = bridged;
+  const keyFile = join(devnet.directory, "validator-1/next-keys/consensus.key");
+  const key = (await runTuvalo("keygen", "--dir", dirname(keyFile), "--only", "consensus")).split('"')[1];
+  await devnet.runCommand("down", "--validator", 1);
+  const configuration = await readFile(bridges[1].config_file, "utf8");
+  await writeFile(bridges[1].config_file, `next_consensus_key_file = "${keyFile}"\n${configuration}`);
+  await devnet.runCommand("start", "--validator", 1, "--set", `next_consensus_key_file=${keyFile}`);
+  await waitUntil("it is healthy", () => fetchJson(`${validators[1].http_url}/v1/health`));
+
+  // The handover then needs the old key, and the checkpoint the new one.
+  process.kill(bridges[3].pid, "SIGKILL");
+  await runAsOperator(devnet, 1, "stake", "update", "--consensus-key", key);
+  await bridged.waitForBridges("the new set signs", (status) => status.signing_epoch > status.governing_epoch, [
+    bridges[0],
+  ]);
+  await ledger.waitForPayment(await ledger.withdraw(15));
+  await bridged.restart();
+}
+
 test("a bridged devnet keeps every amount", async (context) => {
   const periods = ["--dispute-seconds", disputeSeconds, "--handover-seconds", handoverSeconds, "--epoch-blocks", 60];
   const bridged = await BridgedDevnet.start(context, "--stakes", "2,2,2,2", ...periods);
@@ -193,6 +213,7 @@ test("a bridged devnet keeps every amount", async (context) => {
     "through an RPC node that omits logs": checkOmittedLogs,
     "through kills of the EVM node, all bridges and two validators, and a damaged file": checkKills,
     "through a change of the validator set": checkSetChange,
+    "through a key rotation": checkKeyRotation,
   };
   for (const [name, runScenario] of Object.entries(scenarios)) {
     await context.test(name, async () => {

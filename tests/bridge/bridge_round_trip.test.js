@@ -67,6 +67,26 @@ async function checkRedemptionByTrader(bridged) {
   assert.equal(await bridged.getTokenBalance(secondRecipient), 40n * usd - relayFee);
 }
 
+async function checkRedemptionAboveLimit(bridged) {
+  const limits = ["--hourly-limit", 100, "--daily-limit", 10_000];
+  await (
+    await bridged.signProposal("recovery", [0, 1, 2], "propose-recovery", ...limits)
+  )();
+  await bridged.advanceTime(3_600);
+  const id = await bridged.withdraw(1, 160, secondRecipient);
+  const options = ["--id", id, "--bridge-url", bridged.bridges[0].url, "--timeout", 120, ...bridged.walletOptions];
+  await Promise.all([
+    assert.rejects(
+      runTuvalo("withdrawal", "redeem", ...options),
+      /100000000 micro-USD are paid, and the contract's limits/,
+    ),
+    bridged.waitForWithdrawal(id, "in_dispute").then(() => bridged.advanceTime(disputeSeconds)),
+  ]);
+  await bridged.advanceTime(3_600);
+  await runTuvalo("withdrawal", "redeem", ...options);
+  assert.equal(await bridged.getTokenBalance(secondRecipient), 200n * usd - 2n * relayFee);
+}
+
 test("a bridged devnet", async (context) => {
   const bridged = await BridgedDevnet.start(context, "--dispute-seconds", disputeSeconds, "--handover-seconds", 1_000);
   await context.test("credits a deposit once it is final", (inner) => checkDepositsAwaitFinality(bridged, inner));
@@ -76,4 +96,5 @@ test("a bridged devnet", async (context) => {
     await bridged.waitForBalance(1, balance + 30n * usd);
   });
   await context.test("lets a trader redeem a withdrawal that nobody relays", () => checkRedemptionByTrader(bridged));
+  await context.test("pays a withdrawal above the limit in parts", () => checkRedemptionAboveLimit(bridged));
 });

@@ -6,7 +6,7 @@ import { test } from "node:test";
 
 import { hexToBytes } from "viem";
 
-import { waitUntil } from "../harness/devnet.js";
+import { runTuvalo, waitUntil } from "../harness/devnet.js";
 import { callOperator } from "../harness/observations.js";
 import { makeCheckpoint, makeWithdrawal, TestBridge, usd, ValidatorSet } from "./bridge_testing.js";
 import { BridgedDevnet, relayFee } from "./devnet_testing.js";
@@ -91,6 +91,11 @@ async function checkOperatorLock(bridged) {
   const submit = await bridged.signProposal("lock", [0, 3], "propose-lock");
   await submit();
   assert.equal(await bridged.contract.read("isLocked"), true);
+  const { account } = await bridged.readTrader(0);
+  await assert.rejects(
+    runTuvalo("contract", "deposit", 5, "--account", account, ...bridged.walletOptions),
+    /is locked/,
+  );
   await recover(bridged, "third-recovery");
 }
 

@@ -58,6 +58,7 @@ class RecordApplier {
     for (const Deposit& deposit : deposits) {
       if (!state_.deposits.add_attestation(context_.committee, *member, deposit)) continue;
       state_.bridge.add_inflow(deposit.amount.value);
+      if (state_.bridge.is_connected()) state_.deposits.extend_checksum(deposit);
       switch (deposit.target) {
         case DepositTarget::account:
           account_deposits_.push_back(deposit);

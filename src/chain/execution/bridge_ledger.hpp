@@ -66,6 +66,7 @@ class BridgeLedger {
   static constexpr size_t max_url_bytes = 256;
   static constexpr uint64_t min_report_interval_blocks = 20;
 
+  bool is_connected() const { return is_connected_; }
   // Saturates at INT64_MAX, which no contract holds.
   void add_inflow(uint64_t amount_micro_usd);
   void append_withdrawals(std::span<const protocol::WithdrawalAuthorization> authorizations);

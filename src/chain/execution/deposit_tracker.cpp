@@ -10,9 +10,18 @@ namespace {
 
 constexpr uint64_t page_id_count = 256;
 
-uint32_t compute_checksum(const Deposit& deposit) {
-  return std::bit_cast<uint32_t>(
-      crypto::truncate_bytes<sizeof(uint32_t)>(crypto::hash_encoded("tuvalo/deposit", deposit)));
+// The checksum and its extension.
+std::array<uint32_t, 2> compute_checksums(const Deposit& deposit) {
+  return std::bit_cast<std::array<uint32_t, 2>>(
+      crypto::truncate_bytes<sizeof(uint64_t)>(crypto::hash_encoded("tuvalo/deposit", deposit)));
+}
+
+// Returns nothing if `pages` lacks `id`.
+std::optional<bool> matches_checksum(const auto& pages, uint64_t id, uint32_t checksum) {
+  const auto page = pages.find(id / page_id_count);
+  if (page == pages.end()) return std::nullopt;
+  const auto entry = page->second.find(id % page_id_count);
+  return entry != page->second.end() ? std::optional(entry->second == checksum) : std::nullopt;
 }
 
 }  // namespace
@@ -48,8 +57,12 @@ bool DepositTracker::add_attestation(const Committee& committee, ValidatorIndex 
   }
   credited_ids_.insert(deposit.id);
 
-  checksum_pages_[deposit.id / page_id_count][deposit.id % page_id_count] = compute_checksum(deposit);
+  checksum_pages_[deposit.id / page_id_count][deposit.id % page_id_count] = compute_checksums(deposit)[0];
   return true;
+}
+
+void DepositTracker::extend_checksum(const Deposit& deposit) {
+  extension_pages_[deposit.id / page_id_count][deposit.id % page_id_count] = compute_checksums(deposit)[1];
 }
 
 void DepositTracker::remove_other_attestations(ValidatorIndex validator, const Deposit& kept) {
@@ -61,10 +74,9 @@ void DepositTracker::remove_other_attestations(ValidatorIndex validator, const D
 }
 
 std::optional<bool> DepositTracker::matches_credited(const Deposit& deposit) const {
-  const auto page = checksum_pages_.find(deposit.id / page_id_count);
-  if (page == checksum_pages_.end()) return std::nullopt;
-  const auto entry = page->second.find(deposit.id % page_id_count);
-  return entry != page->second.end() ? std::optional(entry->second == compute_checksum(deposit)) : std::nullopt;
+  const auto [checksum, extension] = compute_checksums(deposit);
+  if (matches_checksum(extension_pages_, deposit.id, extension) == false) return false;
+  return matches_checksum(checksum_pages_, deposit.id, checksum);
 }
 
 bool DepositTracker::has_open_attestation(ValidatorIndex validator, uint64_t id) const {

@@ -21,6 +21,9 @@ class DepositTracker {
   // attestation of the id.
   bool add_attestation(const protocol::Committee& committee, protocol::ValidatorIndex validator,
                        const protocol::Deposit& deposit);
+  // Keeps 32 more bits of a credited deposit, at twice the size. The short checksum detects mistakes, but stolen keys
+  // could credit a deposit to another account that has the same one, and no bridge would see the conflict.
+  void extend_checksum(const protocol::Deposit& deposit);
   bool is_credited(uint64_t id) const { return credited_ids_.contains(id); }
   // Whether the id of `deposit` was credited with these contents. Returns nothing if the id is not credited, or was
   // credited in version 1, which kept no contents.
@@ -28,11 +31,13 @@ class DepositTracker {
   bool has_open_attestation(protocol::ValidatorIndex validator, uint64_t id) const;
   void remove_non_members(const protocol::Committee& committee);
 
-  TUVALO_FIELDS(credited_ids_, attesters_, open_counts_, checksum_pages_)
+  TUVALO_FIELDS(credited_ids_, attesters_, open_counts_, checksum_pages_, since_format<4>, extension_pages_)
   // By consensus key. State encodes it.
   std::map<protocol::PublicKey, uint64_t> last_sequences;
 
  private:
+  using ChecksumPages = std::map<uint64_t, boost::container::flat_map<uint8_t, uint32_t>>;
+
   // Removes those of `validator` that have the id of `kept` and other contents.
   void remove_other_attestations(protocol::ValidatorIndex validator, const protocol::Deposit& kept);
 
@@ -40,7 +45,8 @@ class DepositTracker {
   std::map<protocol::Deposit, std::vector<protocol::ValidatorIndex>> attesters_;
   std::map<protocol::ValidatorIndex, uint32_t> open_counts_;
   // Of credited deposits, by id / 256 and then id % 256, so consecutive ids take 5 bytes each in a snapshot.
-  std::map<uint64_t, boost::container::flat_map<uint8_t, uint32_t>> checksum_pages_;
+  ChecksumPages checksum_pages_;
+  ChecksumPages extension_pages_;
 };
 
 }  // namespace tuvalo::execution

@@ -81,6 +81,7 @@ HttpResult describe_withdrawal(const SharedState& shared, std::string_view id_te
        {"amount_micro_usd", authorization.amount.value},
        {"paid_micro_usd", payment.paid_micro_usd},
        {"recipient", evm::format_data(protocol::get_evm_address(authorization.destination))},
+       {"evm_block", observations.contract->head.number},
        {"has_failed_transfer", payment.has_failed_transfer},
        {"payout_time_s", checkpoint ? json::value(checkpoint->payout_time_s) : nullptr},
        {"call_data", call_data.empty() ? json::value() : json::value(evm::format_data(call_data))}});

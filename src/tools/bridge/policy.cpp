@@ -4,7 +4,6 @@ namespace tuvalo::bridge {
 namespace {
 
 constexpr size_t max_batch_count = 100;
-constexpr int64_t grace_periods_per_dispute = 4;
 
 // Of those whose dispute period ends by `max_payout_time_s`.
 std::optional<Checkpoint> find_largest_checkpoint(const Observations& observations, uint64_t max_payout_time_s) {
@@ -123,8 +122,8 @@ Result<> check_statement(const Observations& observations, const Statement& stat
   return make_error("the validator's state has no such {}", get_name(statement.kind));
 }
 
-std::optional<std::string> AlarmDetector::find_alarm(const Observations& observations, bool is_contract_current,
-                                                     TimePoint now) {
+std::optional<std::string> AlarmDetector::find_alarm(const Observations& observations, ValidatorState validator_state,
+                                                     bool is_contract_current, TimePoint now) {
   const ContractState& contract = *observations.contract;
   if (observations.conflicting_deposit_id)
     return fmt::format("the chain credited deposit {} with other contents", *observations.conflicting_deposit_id);
@@ -145,13 +144,15 @@ std::optional<std::string> AlarmDetector::find_alarm(const Observations& observa
   }
   if (observations.deficit_micro_usd > 0 && is_contract_current)
     suspicions.emplace_back("the chain has credited more than the contract received");
+  // A validator that has left follows the chain no further, so its state lacks every later statement.
+  if (validator_state == ValidatorState::outside_set) suspicions.clear();
 
   std::map<std::string, TimePoint> first_times;
   for (const std::string& suspicion : suspicions)
     first_times[suspicion] = first_times_.try_emplace(suspicion, now).first->second;
   first_times_ = std::move(first_times);
-  const Duration grace_period =
-      Duration(static_cast<int64_t>(contract.summary.dispute_s) * 1s) / grace_periods_per_dispute;
+  const Duration dispute_period = static_cast<int64_t>(contract.summary.dispute_s) * 1s;
+  const Duration grace_period = dispute_period / (validator_state == ValidatorState::current ? 4 : 2);
   for (const auto& [suspicion, first_time] : first_times_) {
     if (now - first_time >= grace_period) return suspicion;
   }

@@ -29,13 +29,17 @@ struct Observations {
 // Fails with the reason why this process does not sign `statement`.
 [[nodiscard]] Result<> check_statement(const Observations& observations, const Statement& statement);
 
+enum class ValidatorState : uint8_t { current, catching_up, outside_set };
+
 // Decides when to lock. What contradicts the validator's state raises the alarm at once. What the state only lacks may
-// be the validator's lag, and raises it after a quarter of the dispute period.
+// be the validator's lag, and raises it after a quarter of the dispute period. While the validator catches up, that
+// takes half of the period and no more, because a thief with a quorum of keys can make it wait for blocks forever.
 class AlarmDetector {
  public:
-  // Call it after each answer of a validator that is current. A deficit counts only if `is_contract_current`.
-  std::optional<std::string> find_alarm(const Observations& observations, bool is_contract_current, TimePoint now);
-  // Call it while the validator cannot confirm anything.
+  // Call it after each answer of the validator. A deficit counts only if `is_contract_current`.
+  std::optional<std::string> find_alarm(const Observations& observations, ValidatorState validator_state,
+                                        bool is_contract_current, TimePoint now);
+  // Call it while the validator does not answer.
   void reset() { first_times_.clear(); }
 
  private:

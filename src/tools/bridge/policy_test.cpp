@@ -22,7 +22,7 @@ class PolicyTest : public testing::Test {
   }
   Checkpoint make_checkpoint(uint64_t count) const { return {count, observations.log.compute_root(count), 1'000}; }
   std::string find_alarm(Duration time, bool is_contract_current = true) {
-    return detector.find_alarm(observe(), is_contract_current, TimePoint() + time).value_or("none");
+    return detector.find_alarm(observe(), validator_state, is_contract_current, TimePoint() + time).value_or("none");
   }
   std::vector<std::string> list_task_names() {
     std::vector<std::string> names;
@@ -34,6 +34,7 @@ class PolicyTest : public testing::Test {
   Observations observations;
   ContractState contract = make_contract_state();
   AlarmDetector detector;
+  ValidatorState validator_state = ValidatorState::current;
 };
 
 TEST_F(PolicyTest, ItSignsOnlyWhatTheValidatorHasShown) {
@@ -77,6 +78,17 @@ TEST_F(PolicyTest, AValidatorThatLagsGetsAQuarterOfTheDisputePeriod) {
   EXPECT_THAT(find_alarm(150s), HasSubstr("leaf count 5"));
   observations.withdrawal_count = 5;
   EXPECT_EQ(find_alarm(151s), "none");
+}
+
+TEST_F(PolicyTest, AValidatorThatCatchesUpForeverGetsHalfOfItAndOneThatHasLeftSuspectsNothing) {
+  contract.history.checkpoints = {make_checkpoint(5)};
+  validator_state = ValidatorState::outside_set;
+  EXPECT_EQ(find_alarm(0s), "none");
+  EXPECT_EQ(find_alarm(1'000s), "none");
+  validator_state = ValidatorState::catching_up;
+  EXPECT_EQ(find_alarm(1'001s), "none");
+  EXPECT_EQ(find_alarm(1'200s), "none");
+  EXPECT_THAT(find_alarm(1'201s), HasSubstr("leaf count 5"));
 }
 
 TEST_F(PolicyTest, AnEvmNodeThatLagsRaisesNoAlarm) {

@@ -2,7 +2,7 @@
 
 #include <boost/algorithm/string/trim.hpp>
 #include <boost/json.hpp>
-#include <set>
+#include <map>
 #include <thread>
 
 namespace tuvalo::bridge {
@@ -13,6 +13,13 @@ using std::chrono::steady_clock;
 namespace {
 
 constexpr Duration redemption_poll_interval = 250ms;
+// A checkpoint and a payment, and both again after a recovery.
+constexpr size_t max_redemption_call_count = 4;
+
+Result<uint64_t> fetch_number(evm::RpcClient& rpc, const evm::Address& contract, ByteView call_data) {
+  const Bytes reply = TUVALO_TRY(rpc.call_contract(contract, call_data));
+  return evm::AbiReader(reply).read_uint(0);
+}
 
 }  // namespace
 
@@ -42,9 +49,18 @@ Result<evm::Receipt> send_deposit(evm::RpcClient& rpc, evm::TransactionSender& s
                                   const protocol::Deposit& deposit) {
   if (deposit.amount.value < protocol::micro_usd_per_usd)
     return make_error("the contract takes no deposit below 1 USD");
+  const evm::Address token = TUVALO_TRY(fetch_token(rpc, contract));
+  if (TUVALO_TRY(fetch_number(rpc, contract, evm::encode_call("isLocked()"))) != 0)
+    return make_error("the contract is locked, and takes no deposit until a recovery");
+  const uint64_t balance = TUVALO_TRY(
+      fetch_number(rpc, token, evm::encode_call("balanceOf(address)", {evm::encode_address(sender.get_address())})));
+  if (balance < static_cast<uint64_t>(deposit.amount.value)) {
+    return make_error("{} holds {} micro-USD of the token, expected {}", evm::format_data(sender.get_address()),
+                      balance, deposit.amount);
+  }
   const Bytes approval = evm::encode_call("approve(address,uint256)",
                                           {evm::encode_address(contract), evm::encode_uint(deposit.amount.value)});
-  TUVALO_TRY(sender.execute_call({TUVALO_TRY(fetch_token(rpc, contract)), approval}));
+  TUVALO_TRY(sender.execute_call({token, approval}));
   return sender.execute_call({contract, encode_deposit_call(deposit)});
 }
 
@@ -60,7 +76,8 @@ Result<json::object> fetch_withdrawal(const std::string& bridge_url, const proto
 Result<> redeem_withdrawal(const std::string& bridge_url, const protocol::WithdrawalId& id,
                            evm::TransactionSender& sender, const evm::Address& contract, Duration timeout,
                            std::ostream& progress) {
-  std::set<Bytes> executed_calls;
+  std::map<Bytes, uint64_t> call_blocks;  // where each call of this run was included
+  bool is_stuck = false;
   // Returns the withdrawal's state.
   const auto advance = [&]() -> Result<std::string> {
     json::object status = TUVALO_TRY(fetch_withdrawal(bridge_url, id));
@@ -68,25 +85,32 @@ Result<> redeem_withdrawal(const std::string& bridge_url, const protocol::Withdr
     if (!status["call_data"].is_string()) return state;
     const Bytes data = TUVALO_TRY(evm::parse_data(status["call_data"].get_string()));
     if (!is_redemption_call(data)) return make_error("the bridge process proposed a call that redeems nothing");
-    if (executed_calls.contains(data)) {
-      return fmt::format("{}, with {} micro-USD paid{}", state, json::serialize(status["paid_micro_usd"]),
-                         status["has_failed_transfer"] == true ? "; the token refused the transfer" : "");
+    if (const auto call = call_blocks.find(data); call != call_blocks.end()) {
+      json::error_code error;
+      is_stuck = status["evm_block"].to_number<uint64_t>(error) >= call->second;
+      if (!is_stuck || state != "payable") return state;
+      return make_error("{} micro-USD are paid, and {}", json::serialize(status["paid_micro_usd"]),
+                        status["has_failed_transfer"] == true ? "the token refused the transfer"
+                                                              : "the contract's limits allow no more now");
+    }
+    if (call_blocks.size() >= max_redemption_call_count) {
+      is_stuck = true;
+      return make_error("the bridge process proposed more than {} calls", max_redemption_call_count);
     }
     const evm::Receipt receipt = TUVALO_TRY(sender.execute_call({contract, data}, timeout));
-    executed_calls.insert(data);
+    call_blocks[data] = receipt.block_number;
     progress << fmt::format("sent transaction {}\n", evm::format_data(receipt.transaction_hash));
     return state;
   };
   std::string last_state;
-  for (const auto deadline = steady_clock::now() + timeout; steady_clock::now() < deadline;) {
+  for (const auto deadline = steady_clock::now() + timeout; !is_stuck && steady_clock::now() < deadline;) {
     const Result<std::string> outcome = advance();
     const std::string state = outcome ? *outcome : outcome.error().message;
     if (std::exchange(last_state, state) != state) progress << state << '\n';
     if (state == "paid") return {};
     std::this_thread::sleep_for(redemption_poll_interval);
   }
-  return make_error("the withdrawal is not paid in full after {} s, and it is safe to run this again: {}", timeout / 1s,
-                    last_state);
+  return make_error("the withdrawal is not paid in full, and it is safe to run this again: {}", last_state);
 }
 
 }  // namespace tuvalo::bridge

@@ -64,19 +64,21 @@ Result<> Watcher::poll() {
   lock.unlock();
   if (!contract) return {};
   const uint64_t now_s = net::SystemClock().get_wall_time_ms() / 1000;
-  Result<> result = compare_chains(contract, !has_evm_problem && now_s <= contract->head.time_s + max_head_age_s);
-  if (result) return {};
+  const Result<bool> is_current =
+      compare_chains(contract, !has_evm_problem && now_s <= contract->head.time_s + max_head_age_s);
+  if (is_current) return *is_current ? Result<>() : make_error("it is catching up, or is not in the validator set");
   detector_.reset();
   // What the validator has shown stays true, so relaying and traders' reads go on. An alarm ends with its generation.
   lock.lock();
   Observations& observations = shared_.observations;
-  if (!observations.contract) return result;
-  if (observations.contract->history.generation != contract->history.generation) observations.alarm.reset();
-  observations.contract = contract;
-  return result;
+  if (observations.contract) {
+    if (observations.contract->history.generation != contract->history.generation) observations.alarm.reset();
+    observations.contract = contract;
+  }
+  return tl::unexpected(is_current.error());
 }
 
-Result<> Watcher::compare_chains(const ContractStatePtr& contract, bool is_contract_current) {
+Result<bool> Watcher::compare_chains(const ContractStatePtr& contract, bool is_contract_current) {
   if (std::exchange(scan_number_, contract->scan_number) != contract->scan_number) {
     credited_count_ = attested_count_ = 0;
     last_conflict_index_.reset();
@@ -97,7 +99,7 @@ Result<> Watcher::compare_chains(const ContractStatePtr& contract, bool is_contr
     for (const auto& [validator, report] : view.reports)
       shared_.peer_urls.try_emplace(validator, report.url, "").first->second.second = report.url;
   }
-  if (!TUVALO_TRY(store_withdrawals(view))) return {};
+  if (!TUVALO_TRY(store_withdrawals(view))) return view.is_current;
 
   const std::lock_guard lock(shared_.mutex);
   observations.contract = contract;
@@ -107,14 +109,23 @@ Result<> Watcher::compare_chains(const ContractStatePtr& contract, bool is_contr
   observations.conflicting_deposit_id.reset();
   if (last_conflict_index_ >= contract->history.earlier_generations_deposit_count)
     observations.conflicting_deposit_id = contract->history.deposits.at(*last_conflict_index_).id;
-  if (!view.is_current) {
-    observations.alarm.reset();
-    return make_error("it is catching up, or is not in the validator set");
-  }
-  const auto alarm = detector_.find_alarm(observations, is_contract_current, steady_clock::now());
+  // Only the executed state tells membership: a thief can forge the proof of an epoch that lacks this validator.
+  const crypto::SigningKey* member_key = find_member_key(view);
+  const ValidatorState state = member_key == nullptr ? ValidatorState::outside_set
+                               : view.is_current     ? ValidatorState::current
+                                                     : ValidatorState::catching_up;
+  const auto alarm = detector_.find_alarm(observations, state, is_contract_current, steady_clock::now());
   if (std::exchange(observations.alarm, alarm) != alarm && alarm) spdlog::error("locking the contract: {}", *alarm);
-  prepare_report(*contract, view);
-  return {};
+  if (state == ValidatorState::current) prepare_report(*contract, view, *member_key);
+  return view.is_current;
+}
+
+const crypto::SigningKey* Watcher::find_member_key(const BridgeView& view) const {
+  const BridgeSet& members = view.sets.rbegin()->second;
+  const auto key = std::ranges::find_if(shared_.consensus_keys, [&](const crypto::SigningKey& own) {
+    return std::ranges::count(members, own.get_public_key(), &execution::BridgeMember::consensus_key) > 0;
+  });
+  return key != shared_.consensus_keys.end() ? &*key : nullptr;
 }
 
 // The deposits that are not final have a status too, but are neither attested nor judged.
@@ -170,7 +181,7 @@ Result<> Watcher::fetch_evicted_withdrawals(const crypto::MerkleAccumulator& evi
                     evicted.get_leaf_count() - 1, cause);
 }
 
-void Watcher::prepare_report(const ContractState& contract, const BridgeView& view) {
+void Watcher::prepare_report(const ContractState& contract, const BridgeView& view, const crypto::SigningKey& key) {
   if (!contract.final_governing_set || steady_clock::now() < report_repeat_time_) return;
   const auto& [epoch, set] = *contract.final_governing_set;
   const protocol::BridgeReport report{view.height,
@@ -183,11 +194,7 @@ void Watcher::prepare_report(const ContractState& contract, const BridgeView& vi
            known.height + max_report_age_blocks > report.height;
   });
   if (is_known) return;
-  const BridgeSet& members = view.sets.rbegin()->second;
-  const crypto::SigningKey& next_key = shared_.consensus_keys.back();
-  const bool is_rotated =
-      std::ranges::count(members, next_key.get_public_key(), &execution::BridgeMember::consensus_key) > 0;
-  report_ = protocol::sign_record(view.chain_id, report, is_rotated ? next_key : shared_.consensus_keys.front());
+  report_ = protocol::sign_record(view.chain_id, report, key);
   report_repeat_time_ = steady_clock::now() + report_repeat_interval;
 }
 

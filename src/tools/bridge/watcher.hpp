@@ -15,12 +15,15 @@ class Watcher {
   [[nodiscard]] Result<> poll();
 
  private:
-  Result<> compare_chains(const ContractStatePtr& contract, bool is_contract_current);
+  // Returns false if the validator is not current.
+  Result<bool> compare_chains(const ContractStatePtr& contract, bool is_contract_current);
   // Returns whether the log now has all withdrawals of `view`.
   Result<bool> store_withdrawals(const execution::BridgeView& view);
   Result<> fetch_evicted_withdrawals(const crypto::MerkleAccumulator& evicted);
   Result<> attest_deposits(const ContractState& contract, size_t first_index, const execution::BridgeView& view);
-  void prepare_report(const ContractState& contract, const execution::BridgeView& view);
+  // Returns null if the view's newest set has none of this process's keys.
+  const crypto::SigningKey* find_member_key(const execution::BridgeView& view) const;
+  void prepare_report(const ContractState& contract, const execution::BridgeView& view, const crypto::SigningKey& key);
 
   SharedState& shared_;
   ValidatorClient validator_;

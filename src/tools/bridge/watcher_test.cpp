@@ -113,6 +113,17 @@ TEST_F(WatcherTest, ADepositCreditedWithOtherContentsLocksUntilTheNextRecovery) 
   EXPECT_FALSE(observations.alarm);
 }
 
+TEST_F(WatcherTest, AMemberThatIsNotCurrentStillLocks) {
+  view.is_current = false;
+  contract.summary.dispute_s = 0;
+  contract.history.checkpoints = {{5, {7}}};
+  EXPECT_FALSE(poll());
+  EXPECT_FALSE(observations.alarm);
+  view.sets[Epoch(2)] = {{process.shared.consensus_keys[0].get_public_key()}};
+  EXPECT_FALSE(poll());
+  EXPECT_TRUE(process.shared.sign_statement({StatementKind::lock}));
+}
+
 TEST_F(WatcherTest, AnotherChainsContractIsRefused) {
   contract.summary.identity.chain_id = {1};
   EXPECT_THAT(poll().error().message, HasSubstr("the contract is for the chain"));
