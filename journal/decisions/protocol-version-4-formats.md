@@ -114,9 +114,7 @@ events as first planned: see [bridge-process.md](bridge-process.md).
 
 ## History segments
 
-A segment holds 2^k consecutive heights, so it is a complete subtree of the history accumulator, and one later certificate with a path verifies it
-alone. It keeps one certificate, at its end, and not one per block. For statements by range, the heartbeat also commits to the account's note count
-in the epoch: two heartbeats bound a range, and the notes between them are found by their tags, with no scan.
+They were built differently from the paper design, and need no field in any format: see [history-segments.md](history-segments.md).
 
 ## Makers' features
 

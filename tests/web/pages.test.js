@@ -232,7 +232,7 @@ test("a market listed after the genesis has its name, units and state everywhere
   const { output, errors } = await readCsv("--from", date, "--to", date);
   assert.match(output, new RegExp(`,settlement,.*,${date} [\\d:.]+,SOLUSDC,settled,200.00,1.5,0.0,`));
   assert.match(errors, /Not proven complete/);
-  assert.match((await readCsv("--to", "2020-01-01")).output, /^height,.*,balance_usd\n$/);
+  assert.match((await readCsv("--to", "2020-01-01")).output, /^height,.*,funding_usd\n$/);
 });
 
 test("the trading page needs the gateway's credentials", async () => {

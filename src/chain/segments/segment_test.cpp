@@ -86,6 +86,23 @@ TEST_F(SegmentTest, BusyHeightsEndASegmentEarly) {
     EXPECT_EQ(require_value(is_segment_start(*chain_.results, Height(height))), height == 2048 || height == 2104);
 }
 
+// Every release must read the sample. TUVALO_UPDATE_SAMPLES=1 writes it if it does not exist.
+TEST(SegmentSampleTest, Opens) {
+  protocol::ResultHeader header{protocol::Epoch(1), Height(7)};
+  header.output_count = 1;
+  const protocol::ResultCertificate certificate{protocol::Hashed(header), {{2, {3}}}};
+  const Segment expected{{1},
+                         {{certificate, {.epoch = protocol::Epoch(1)}}},
+                         {{storage::make_test_block(7), certificate, {.withdrawal_hashes = {{4}}}, {{.tag = {5}}}}}};
+  storage::FileSystem& file_system = storage::get_posix_file_system();
+  const storage::Path path = "tests/samples/history-segment";
+  if (std::getenv("TUVALO_UPDATE_SAMPLES") != nullptr && !exists(path))
+    require_value(file_system.replace_file(path, encode_segment(expected)));
+  const Segment segment = require_value(decode_segment(require_value(file_system.read_file(path)), "sample"));
+  EXPECT_EQ(encode(segment.chain_id, segment.epoch_proofs, segment.results),
+            encode(expected.chain_id, expected.epoch_proofs, expected.results));
+}
+
 TEST(SegmentPathTest, ParsesOnlyWhatItFormats) {
   EXPECT_EQ(format_segment_path(Height(1'049'600)), "000001/000001049600.segment");
   EXPECT_EQ(parse_segment_path("000001/000001049600.segment"), Height(1'049'600));

@@ -71,7 +71,29 @@ struct HistoryOptions {
   statement::TimeRange from;
   statement::TimeRange to;
   StatementOptions statement;
+
+  statement::TimeRange get_range() const { return {from.first_ms, to.last_ms}; }
+  bool has_range() const { return from.first_ms != 0 || to.last_ms != INT64_MAX; }
 };
+
+// A state file holds every entry, so with one a range only selects what is printed.
+Result<statement::Statement> print_entries(const HistoryOptions& options, const crypto::ViewerKey& key,
+                                           api::ApiClient& observer, statement::EntryFormatter& formatter) {
+  const auto print_entry = [&](const statement::Entry& entry, const api::MarketDirectory& markets) {
+    std::cout << formatter.format_entry(entry, markets);
+  };
+  const StatementOptions& source = options.statement;
+  if (options.has_range() && source.state_file.empty()) {
+    auto streamed =
+        statement::stream_range(key, observer, source.first_epoch, options.get_range(), source.update, print_entry);
+    if (streamed || formatter.get_entry_count() == 0) return streamed;
+    return make_error("the output is incomplete: {}", streamed.error().message);
+  }
+  statement::Statement result = TUVALO_TRY(fetch_statement(source, key, observer));
+  for (const statement::Entry& entry : statement::select_entries(result.entries, options.get_range()))
+    print_entry(entry, result.markets);
+  return result;
+}
 
 Result<> print_history(const HistoryOptions& options) {
   if (options.from.first_ms > options.to.last_ms) return make_error("--from is later than --to");
@@ -80,19 +102,21 @@ Result<> print_history(const HistoryOptions& options) {
   if (!key) return make_error("{}: {}", options.viewer_key_file.string(), key.error().message);
   api::ApiClient observer(options.statement.url, request_timeout);
   const auto start_time = std::chrono::system_clock::now();
-  const statement::Statement result = TUVALO_TRY(fetch_statement(options.statement, *key, observer));
-  const auto entries = statement::select_entries(result.entries, {options.from.first_ms, options.to.last_ms});
-  std::cout << statement::format_entries(entries, result.markets, options.format) << std::flush;
-  if (result.entries.empty()) {
+  statement::EntryFormatter formatter(options.format);
+  const statement::Statement result = TUVALO_TRY(print_entries(options, *key, observer, formatter));
+  std::cout << formatter.format_end() << std::flush;
+  if (formatter.get_entry_count() == 0) {
     fmt::print(stderr,
-               "The statement is empty: nothing has settled to this viewer key. Check the key and the chain.\n");
+               "The statement is empty: nothing has settled to this viewer key{}. Check the key and the chain.\n",
+               options.has_range() ? " in the date range" : "");
   }
-  fmt::print(stderr, "Verified {} entries{} up to height {} (observer's age {} ms) of chain {}.\n",
-             result.entries.size(), result.is_proven_complete ? ", proven complete," : "", result.height,
-             observer.get_tip().age_ms, to_hex(result.genesis->compute_chain_id()));
+  fmt::print(stderr, "Verified {} entries{}{} up to height {} (observer's age {} ms) of chain {}.\n",
+             formatter.get_entry_count(), options.has_range() ? " of the date range" : "",
+             result.is_proven_complete ? ", proven complete," : "", result.height, observer.get_tip().age_ms,
+             to_hex(result.genesis->compute_chain_id()));
+  if (formatter.get_entry_count() > 0) fmt::print(stderr, "Totals: {}.\n", formatter.format_totals());
   if (result.first_epoch > protocol::Epoch(1))
     fmt::print(stderr, "Entries before epoch {} are left out.\n", result.first_epoch);
-  if (entries.size() < result.entries.size()) fmt::print(stderr, "{} of them lie in the date range.\n", entries.size());
   if (!result.is_proven_complete) {
     fmt::print(stderr, "Not proven complete: the observer could have withheld {}. --prove-complete rules that out.\n",
                result.has_newest_entries ? "earlier entries that cancel out" : "entries");
@@ -179,9 +203,9 @@ void add_history_commands(Command& root) {
   add_statement_options(history, options.statement);
   history.add_option("--format", "table|json|csv", options.format, statement::parse_format, "The default is table");
   history.add_option("--from", "DATE", options.from, statement::parse_time_range,
-                     "The first day to print, as 2027-01-31, in UTC");
+                     "The first day to read, as 2027-01-31, in UTC");
   history.add_option("--to", "DATE", options.to, statement::parse_time_range,
-                     "The last day to print; both also take a time");
+                     "The last day to read; both also take a time");
   history.add_option("--prove-complete", options.statement.update.proves_completeness,
                      "Prove that no entry at all was withheld; reads about 1 KB per block of the chain");
   history.add_option("--trust-observer", options.statement.update.trusts_observer,

@@ -47,6 +47,7 @@ Result<protocol::CommitteePtr> ChainReader::get_committee(protocol::Epoch epoch)
     for (const protocol::EpochProof& proof : proofs) {
       committees_.push_back(TUVALO_TRY(protocol::verify_epoch_proof(*committees_.back(), proof, checker_)));
       proof_heights_[proof.info.epoch] = proof.certificate.header.height;
+      proof_times_ms_.push_back(static_cast<int64_t>(proof.certificate.header.time_ms));
     }
   }
   return committees_[(epoch - trusted_epoch).value];
@@ -55,6 +56,10 @@ Result<protocol::CommitteePtr> ChainReader::get_committee(protocol::Epoch epoch)
 protocol::Height ChainReader::get_announcement_height(protocol::Epoch epoch) const {
   const auto found = proof_heights_.find(epoch);
   return found != proof_heights_.end() ? found->second : protocol::Height(0);
+}
+
+protocol::Epoch ChainReader::find_last_epoch_announced_before(int64_t time_ms) const {
+  return committees_[std::ranges::lower_bound(proof_times_ms_, time_ms) - proof_times_ms_.begin()]->get_epoch();
 }
 
 Result<> ChainReader::verify_certificate(const protocol::ResultCertificate& certificate) {

@@ -25,6 +25,8 @@ class ChainReader {
   [[nodiscard]] Result<protocol::CommitteePtr> get_committee(protocol::Epoch epoch);
   // The height of the result that announced `epoch`, whose blocks all lie above it. Zero if its proof was not fetched.
   protocol::Height get_announcement_height(protocol::Epoch epoch) const;
+  // Among the epochs that have been read; the trusted one if there is no such epoch.
+  protocol::Epoch find_last_epoch_announced_before(int64_t time_ms) const;
   // Also refuses a result of an epoch that is known to have ended before its height.
   [[nodiscard]] Result<> verify_certificate(const protocol::ResultCertificate& certificate);
 
@@ -32,6 +34,7 @@ class ChainReader {
   api::ApiClient& node_;
   std::vector<protocol::CommitteePtr> committees_;
   std::map<protocol::Epoch, protocol::Height> proof_heights_;  // of the header in each fetched epoch's proof
+  std::vector<int64_t> proof_times_ms_;  // of the results that announced committees_[1] and later ones
   protocol::SignatureChecker checker_;
 };
 

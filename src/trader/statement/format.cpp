@@ -6,7 +6,6 @@
 #include <boost/json.hpp>
 
 #include "exchange/decimal.hpp"
-#include "util/text_table.hpp"
 
 namespace tuvalo::statement {
 namespace {
@@ -15,14 +14,21 @@ namespace json = boost::json;
 using protocol::NoteKind;
 
 // A symbol has only capital letters and digits, so no value needs quoting or can be a formula.
-constexpr std::array csv_columns{
-    "height",          "time_ms",       "kind",        "market",          "side",     "fill_type",
-    "price_ticks",     "size_lots",     "fee",         "amount",          "balance",  "position_lots",
-    "client_order_id", "withdrawal_id", "destination", "stealth_address", "time_utc", "symbol",
-    "market_state",    "price_usd",     "size",        "position",        "fee_usd",  "amount_usd",
-    "balance_usd"};
+constexpr std::array csv_columns{"height",          "time_ms",       "kind",
+                                 "market",          "side",          "fill_type",
+                                 "price_ticks",     "size_lots",     "fee",
+                                 "amount",          "balance",       "position_lots",
+                                 "client_order_id", "withdrawal_id", "destination",
+                                 "stealth_address", "time_utc",      "symbol",
+                                 "market_state",    "price_usd",     "size",
+                                 "position",        "fee_usd",       "amount_usd",
+                                 "balance_usd",     "realized_pnl",  "realized_pnl_usd",
+                                 "funding",         "funding_usd"};
 
 bool has_market(const protocol::Note& note) { return note.kind == NoteKind::fill || note.kind == NoteKind::funding; }
+
+// Of a fill, before its fee.
+protocol::Money get_realized_pnl(const protocol::Note& note) { return note.amount + note.fee; }
 
 // Null for an entry without a market, and for a market whose listing the observer does not hold.
 const protocol::MarketParameters* find_market(const protocol::Note& note, const api::MarketDirectory& markets) {
@@ -43,7 +49,13 @@ json::object describe_entry(const Entry& entry, const api::MarketDirectory& mark
   object["balance_usd"] = exchange::format_money(note.balance);
   const protocol::MarketParameters* market = find_market(note, markets);
   if (market != nullptr) object["market_state"] = get_name(markets.find_market(note.market)->state);
+  if (note.kind == NoteKind::funding) {
+    object["funding"] = note.amount.value;
+    object["funding_usd"] = exchange::format_money(note.amount);
+  }
   if (note.kind != NoteKind::fill) return object;
+  object["realized_pnl"] = get_realized_pnl(note).value;
+  object["realized_pnl_usd"] = exchange::format_money(get_realized_pnl(note));
   if (market != nullptr) object["position"] = exchange::format_size(note.position_size, *market);
   object["position_lots"] = note.position_size.value;
   if (note.fill_type == protocol::FillType::maker || note.fill_type == protocol::FillType::taker) {
@@ -52,29 +64,18 @@ json::object describe_entry(const Entry& entry, const api::MarketDirectory& mark
   return object;
 }
 
-std::string format_json(std::span<const Entry> entries, const api::MarketDirectory& markets) {
-  std::string text = "[";
-  for (const Entry& entry : entries) {
-    text += text.size() == 1 ? "\n" : ",\n";
-    text += json::serialize(describe_entry(entry, markets));
+std::string format_csv_row(const json::object& object) {
+  std::string text;
+  for (const char* column : csv_columns) {
+    if (const json::value* value = object.if_contains(column))
+      text += value->is_string() ? std::string(value->get_string()) : json::serialize(*value);
+    text += ',';
   }
-  return text + (entries.empty() ? "]\n" : "\n]\n");
-}
-
-std::string format_csv(std::span<const Entry> entries, const api::MarketDirectory& markets) {
-  std::string text = fmt::format("{}\n", fmt::join(csv_columns, ","));
-  for (const Entry& entry : entries) {
-    const json::object object = describe_entry(entry, markets);
-    for (const char* column : csv_columns) {
-      if (const json::value* value = object.if_contains(column)) {
-        text += value->is_string() ? std::string(value->get_string()) : json::serialize(*value);
-      }
-      text += ',';
-    }
-    text.back() = '\n';
-  }
+  text.back() = '\n';
   return text;
 }
+
+std::string format_csv_header() { return fmt::format("{}\n", fmt::join(csv_columns, ",")); }
 
 TableRow make_row(const Entry& entry, const api::MarketDirectory& markets) {
   const protocol::Note& note = entry.note;
@@ -96,14 +97,6 @@ TableRow make_row(const Entry& entry, const api::MarketDirectory& markets) {
   row[9] = exchange::format_money(note.balance);
   row[10] = to_hex(entry.address);
   return row;
-}
-
-std::string format_as_table(std::span<const Entry> entries, const api::MarketDirectory& markets) {
-  if (entries.empty()) return "";
-  std::vector<TableRow> rows{{"HEIGHT", "TIME (UTC)", "KIND", "MARKET", "SIDE", "PRICE", "SIZE", "FEE", "AMOUNT",
-                              "BALANCE", "STEALTH ADDRESS"}};
-  for (const Entry& entry : entries) rows.push_back(make_row(entry, markets));
-  return format_table("><<<<>>>>><", rows);
 }
 
 }  // namespace
@@ -163,9 +156,40 @@ json::object describe_disclosed_entry(const Entry& entry, const api::MarketDirec
   return object;
 }
 
+std::string EntryFormatter::format_entry(const Entry& entry, const api::MarketDirectory& markets) {
+  const bool is_first = entry_count_++ == 0;
+  if (entry.note.kind == NoteKind::funding) funding_ += entry.note.amount;
+  if (entry.note.kind == NoteKind::fill) {
+    realized_pnl_ += get_realized_pnl(entry.note);
+    fees_ += entry.note.fee;
+  }
+  if (format_ == Format::json) return (is_first ? "[\n" : ",\n") + json::serialize(describe_entry(entry, markets));
+  if (format_ == Format::csv)
+    return (is_first ? format_csv_header() : "") + format_csv_row(describe_entry(entry, markets));
+  if (is_first) {
+    table_rows_.push_back({"HEIGHT", "TIME (UTC)", "KIND", "MARKET", "SIDE", "PRICE", "SIZE", "FEE", "AMOUNT",
+                           "BALANCE", "STEALTH ADDRESS"});
+  }
+  table_rows_.push_back(make_row(entry, markets));
+  return {};
+}
+
+std::string EntryFormatter::format_end() const {
+  if (format_ == Format::json) return entry_count_ == 0 ? "[]\n" : "\n]\n";
+  if (format_ == Format::csv) return entry_count_ == 0 ? format_csv_header() : "";
+  return entry_count_ == 0 ? "" : format_table("><<<<>>>>><", table_rows_);
+}
+
+std::string EntryFormatter::format_totals() const {
+  return fmt::format("realized profit {} USD, fees {} USD, funding {} USD", exchange::format_money(realized_pnl_),
+                     exchange::format_money(fees_), exchange::format_money(funding_));
+}
+
 std::string format_entries(std::span<const Entry> entries, const api::MarketDirectory& markets, Format format) {
-  if (format == Format::json) return format_json(entries, markets);
-  return format == Format::csv ? format_csv(entries, markets) : format_as_table(entries, markets);
+  EntryFormatter formatter(format);
+  std::string text;
+  for (const Entry& entry : entries) text += formatter.format_entry(entry, markets);
+  return text + formatter.format_end();
 }
 
 }  // namespace tuvalo::statement

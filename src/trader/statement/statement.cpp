@@ -1,12 +1,11 @@
 #include "statement/statement.hpp"
 
-#include <boost/unordered/unordered_flat_map.hpp>
 #include <cmath>
 #include <deque>
-#include <set>
 
 #include "statement/bucket_check.hpp"
 #include "statement/chain_reader.hpp"
+#include "statement/note_lookup.hpp"
 
 namespace tuvalo::statement {
 namespace {
@@ -14,28 +13,12 @@ namespace {
 using protocol::Epoch;
 using protocol::Height;
 
-// An epoch's scan ends after this many absent notes in a row, so a shorter run of omitted notes is always noticed.
-constexpr size_t min_window_size = 4;
 constexpr size_t max_open_epoch_count = 256;
-// From this many expected outputs, receiving under a quarter is no accident.
-constexpr double min_significant_output_count = 64;
 // A completeness proof is per height, where a short prefix already leaves few outputs.
 constexpr uint8_t completeness_bit_count = 8;
 
 // What a saved statement has proven.
 TUVALO_NAMED_ENUM(SavedProof, none, completeness, newest_entries)
-
-struct EpochScan {
-  protocol::CommitteePtr committee;
-  crypto::StealthChannel channel;
-  uint8_t bit_count = 0;
-  double bucket_size = 0;  // that the observer's output count implies
-  uint64_t next_index = 0;
-  size_t window_size = min_window_size;
-  size_t requested_count = 0;  // in the current request
-  bool is_done = false;
-  std::map<uint64_t, Entry> found;  // by note index, until every earlier epoch is done
-};
 
 class Updater {
  public:
@@ -54,24 +37,11 @@ class Updater {
     if (tip.height < statement_.height) {
       return make_error("it is at height {}, behind the saved statement at {}", tip.height, statement_.height);
     }
-    if (summary_.first_epoch > start_epoch && summary_.first_height > statement_.height + 1) {
-      return make_error("it holds no epoch before {0}: use an observer with the whole chain, or start at epoch {0}",
-                        summary_.first_epoch);
-    }
+    TUVALO_TRY(check_observer_holds(start_epoch));
     TUVALO_TRY(chain_.verify_certificate(summary_.tip));
     statement_.is_proven_complete = false;
     for (const Entry& entry : statement_.entries) TUVALO_TRY(advance_position(entry));
-    for (Epoch epoch = start_epoch; epoch <= tip.epoch || !scans_.empty();) {
-      std::vector<BucketPlan> plans;
-      for (; epoch <= tip.epoch && scans_.size() < max_open_epoch_count; ++epoch) {
-        TUVALO_TRY(open_scan(epoch));
-        plans.push_back({epoch, scans_.back().bit_count, scans_.back().bucket_size});
-      }
-      TUVALO_TRY(check_bucket_sizes(observer_, summary_.tip.header, std::move(plans)));
-      TUVALO_TRY(look_up_windows());
-      TUVALO_TRY(commit_entries());
-      if (options_.on_progress) options_.on_progress();
-    }
+    TUVALO_TRY(scan_epochs(start_epoch));
     bool has_newest_entries = options_.proves_completeness;
     if (options_.proves_completeness) {
       TUVALO_TRY(prove_completeness(start_epoch));
@@ -88,8 +58,97 @@ class Updater {
     return {};
   }
 
+  // `statement_` is new. It keeps only the last entry of each epoch, which is all that the checks need.
+  Result<> stream_range(TimeRange range, EntryHandler on_entry) {
+    summary_ = TUVALO_TRY(observer_.get_index_summary(statement_.first_epoch));
+    const protocol::Hashed<protocol::ResultHeader>& tip = summary_.tip.header;
+    TUVALO_TRY(chain_.verify_certificate(summary_.tip));
+    statement_.markets = api::MarketDirectory(*statement_.genesis);
+    TUVALO_TRY(update_markets(statement_.markets, observer_, tip));
+    range_ = range;
+    on_entry_ = std::move(on_entry);
+    // An epoch starts after its announcement, so the one before the last announced may reach into the range.
+    const Epoch announced_epoch = std::min(chain_.find_last_epoch_announced_before(range.first_ms), tip.epoch);
+    const Epoch first_range_epoch = std::max(announced_epoch, statement_.first_epoch + 1) - 1;
+    const Epoch start_epoch = TUVALO_TRY(find_range_start(announced_epoch));
+    TUVALO_TRY(check_observer_holds(start_epoch));
+    TUVALO_TRY(scan_epochs(start_epoch));
+    if (options_.proves_completeness || !options_.trusts_observer)
+      TUVALO_TRY(prove_range(std::max(first_range_epoch, start_epoch)));
+    statement_.height = tip.height;
+    statement_.time_ms = tip.time_ms;
+    statement_.is_proven_complete = options_.proves_completeness;
+    statement_.has_newest_entries = options_.proves_completeness || !options_.trusts_observer;
+    return {};
+  }
+
  private:
-  using Probes = boost::unordered_flat_map<crypto::StealthTag, std::pair<EpochScan*, uint64_t>, FixedBytesHash>;
+  Result<> check_observer_holds(Epoch epoch) const {
+    if (summary_.first_epoch <= epoch || summary_.first_height <= statement_.height + 1) return {};
+    return make_error("it holds no epoch before {0}: use an observer with the whole chain, or start at epoch {0}",
+                      summary_.first_epoch);
+  }
+
+  Result<> scan_epochs(Epoch epoch) {
+    const Epoch last_epoch = summary_.tip.header.epoch;
+    while ((epoch <= last_epoch || !scans_.empty()) && !has_passed_range()) {
+      std::vector<BucketPlan> plans;
+      for (; epoch <= last_epoch && scans_.size() < max_open_epoch_count; ++epoch) {
+        scans_.push_back(TUVALO_TRY(make_scan(epoch)));
+        plans.push_back({epoch, scans_.back().bit_count, scans_.back().bucket_size});
+      }
+      TUVALO_TRY(check_bucket_sizes(observer_, summary_.tip.header, std::move(plans)));
+      TUVALO_TRY(look_up_windows());
+      TUVALO_TRY(commit_entries());
+      if (options_.on_progress) options_.on_progress();
+    }
+    return {};
+  }
+
+  bool has_passed_range() const {
+    return !statement_.entries.empty() && std::cmp_greater(statement_.entries.back().time_ms, range_.last_ms);
+  }
+
+  // Finds an entry before the range, from whose balance the next must follow, and returns its epoch. The search goes
+  // back by doubling distances, so it passes at most as many epochs again as the account was idle for.
+  Result<Epoch> find_range_start(Epoch last_epoch) {
+    const Epoch first_epoch = std::max(statement_.first_epoch, summary_.first_epoch);
+    for (uint32_t distance = 0; last_epoch >= first_epoch; distance = std::max(1U, 2 * distance)) {
+      const Epoch epoch = last_epoch - std::min(distance, (last_epoch - first_epoch).value);
+      EpochScan scan = TUVALO_TRY(make_scan(epoch));
+      TUVALO_TRY(check_bucket_sizes(observer_, summary_.tip.header, {{epoch, scan.bit_count, scan.bucket_size}}));
+      const std::optional<Entry> entry =
+          TUVALO_TRY(find_last_note_before(std::move(scan), range_.first_ms, observer_, summary_.tip.header));
+      if (entry) {
+        has_every_position_ = false;
+        TUVALO_TRY(advance_position(*entry));
+        statement_.entries.push_back(*entry);
+        return epoch;
+      }
+      if (epoch == first_epoch) break;
+    }
+    return statement_.first_epoch;
+  }
+
+  // Proves that the range has no note after the last one found of each epoch from `epoch` on, or without
+  // `proves_completeness` after the last of all. An entry after the range needs no such proof for its own epoch.
+  Result<> prove_range(Epoch epoch) {
+    const protocol::ResultHeader& tip = summary_.tip.header;
+    if (!options_.proves_completeness && !statement_.entries.empty())
+      epoch = std::max(epoch, statement_.entries.back().epoch);
+    Epoch last_epoch = tip.epoch;
+    if (range_.last_ms < INT64_MAX)
+      last_epoch = std::min(last_epoch, chain_.find_last_epoch_announced_before(range_.last_ms + 1));
+    if (has_passed_range()) last_epoch = std::min(last_epoch, statement_.entries.back().epoch - 1);
+    for (Height height(1); epoch <= last_epoch && height <= tip.height; ++epoch) {
+      height = std::max(height, chain_.get_announcement_height(epoch) + 1);
+      const Entry* last = find_last_entry(epoch);
+      if (last != nullptr && options_.proves_completeness) height = std::max(height, last->height);
+      if (height < summary_.first_height && TUVALO_TRY(holds_epoch_start(epoch))) height = summary_.first_height;
+      height = TUVALO_TRY(prove_absence(epoch, height));
+    }
+    return {};
+  }
 
   Result<crypto::StealthChannel> derive_channel(const protocol::Committee& committee) const {
     const auto& keys = committee.get_info().keys;
@@ -110,7 +169,7 @@ class Updater {
     return last != nullptr ? last->note_index + 1 : 0;
   }
 
-  Result<> open_scan(Epoch epoch) {
+  Result<EpochScan> make_scan(Epoch epoch) {
     const protocol::CommitteePtr committee = TUVALO_TRY(chain_.get_committee(epoch));
     EpochScan scan{committee, TUVALO_TRY(derive_channel(*committee))};
     scan.bucket_size = static_cast<double>(summary_.output_counts[epoch]);
@@ -119,64 +178,23 @@ class Updater {
       scan.bucket_size /= 2;
     }
     scan.next_index = count_entries(epoch);
-    scans_.push_back(std::move(scan));
-    return {};
+    return scan;
   }
 
   // Asks for the next window of notes of as many epochs as fit in one request.
   Result<> look_up_windows() {
     size_t capacity =
         std::min(api::max_lookup_bucket_count, api::max_lookup_output_count / 2 / (options_.bucket_size + 1));
-    Probes probes;
-    // Sorted, so that the request does not show the order of the notes.
-    std::set<std::tuple<Epoch, uint8_t, uint64_t>> buckets;
-    double expected_count = 0;
+    NoteLookup lookup;
     for (EpochScan& scan : scans_) {
       scan.requested_count = scan.is_done || capacity < min_window_size ? 0 : std::min(scan.window_size, capacity);
       capacity -= scan.requested_count;
-      for (uint64_t index = scan.next_index; index < scan.next_index + scan.requested_count; ++index) {
-        const crypto::StealthTag tag = scan.channel.derive_tag(index);
-        probes[tag] = {&scan, index};
-        const api::TagPrefix prefix = api::TagPrefix::from_tag(tag, scan.bit_count);
-        if (buckets.emplace(scan.committee->get_epoch(), prefix.bit_count, prefix.bits).second)
-          expected_count += scan.bucket_size;
-      }
+      for (uint64_t offset = 0; offset < scan.requested_count; ++offset)
+        lookup.add_note(scan, scan.next_index + offset);
     }
-    api::LookupRequest request{summary_.tip.header.height};
-    for (const auto& [epoch, bit_count, bits] : buckets) request.buckets.push_back({epoch, {bit_count, bits}});
-    const size_t output_count = TUVALO_TRY(read_reply(TUVALO_TRY(observer_.look_up_buckets(request)), probes));
+    TUVALO_TRY(lookup.send_request(observer_, summary_.tip.header));
     for (EpochScan& scan : scans_) TUVALO_TRY(advance_scan(scan));
-    if (expected_count >= min_significant_output_count && output_count < expected_count / 4) {
-      return make_error("it omitted outputs or overstated their number: {} arrived, but about {:.0f} were expected",
-                        output_count, expected_count);
-    }
-    return {};
-  }
-
-  // Other accounts' outputs are checked too: otherwise an observer could alter them to learn which ones matter.
-  Result<size_t> read_reply(const api::LookupReply& reply, const Probes& probes) {
-    std::set<std::pair<Height, uint64_t>> positions;
-    for (const api::ProvenHeight& proven : reply) {
-      TUVALO_TRY(api::check_proven_height(proven, summary_.tip.header));
-      for (const auto& [output, path] : proven.outputs) {
-        positions.emplace(proven.header.height, path.index);
-        const auto probe = probes.find(output.tag);
-        if (probe == probes.end()) continue;
-        const auto [scan, index] = probe->second;
-        const auto plaintext = crypto::open_note(scan->channel.derive_note_key(index), output);
-        if (!plaintext) return make_error("a certified note of height {} does not decrypt", proven.header.height);
-        const protocol::Note note =
-            TUVALO_TRY(protocol::decode_note(*plaintext, protocol::derive_note_mask(scan->channel, index)));
-        scan->found[index] = {scan->committee->get_epoch(),
-                              index,
-                              proven.header.height,
-                              proven.header.time_ms,
-                              static_cast<uint32_t>(path.index),
-                              output.address,
-                              note};
-      }
-    }
-    return positions.size();
+    return lookup.check_output_count();
   }
 
   static Result<> advance_scan(EpochScan& scan) {
@@ -197,7 +215,10 @@ class Updater {
       for (const auto& [index, entry] : std::exchange(scan.found, {})) {
         TUVALO_TRY(check_balance(entry));
         TUVALO_TRY(advance_position(entry));
+        if (on_entry_ && find_last_entry(entry.epoch) != nullptr) statement_.entries.pop_back();
         statement_.entries.push_back(entry);
+        if (has_passed_range()) return {};
+        if (on_entry_ && std::cmp_greater_equal(entry.time_ms, range_.first_ms)) on_entry_(entry, statement_.markets);
         if (statement_.epoch_info.epoch != entry.epoch) statement_.epoch_info = scan.committee->get_info();
       }
       if (!scan.is_done) break;
@@ -217,7 +238,7 @@ class Updater {
   Result<> advance_position(const Entry& entry) {
     const protocol::Note& note = entry.note;
     if (note.kind != protocol::NoteKind::fill) return {};
-    const bool is_known = positions_.contains(note.market) || statement_.first_epoch == Epoch(1);
+    const bool is_known = positions_.contains(note.market) || has_every_position_;
     const __int128 change = note.side == protocol::Side::buy ? note.size.value : -__int128{note.size.value};
     const protocol::Size previous = std::exchange(positions_[note.market], note.position_size);
     if (!is_known || previous.value + change == note.position_size.value) return {};
@@ -297,8 +318,9 @@ class Updater {
     return make_error("the result of height {} is not in the certified history", bucket.header.height);
   }
 
-  // Proves that the epoch's next note is at no height from `height` on, and returns the height after the epoch. Its
-  // validators may have left, so their certificates do not suffice: the headers must lead to one in the tip's history.
+  // Proves that the epoch's next note is at no height from `height` to the end of `range_`, and returns the height
+  // after the epoch or the range. Its validators may have left, so their certificates do not suffice: the headers must
+  // lead to one in the tip's history.
   Result<Height> prove_absence(Epoch epoch, Height height) {
     const crypto::StealthChannel channel = TUVALO_TRY(derive_channel(*TUVALO_TRY(chain_.get_committee(epoch))));
     const crypto::StealthTag tag = channel.derive_tag(count_entries(epoch));
@@ -320,10 +342,11 @@ class Updater {
       for (const api::CompleteBucket& bucket : reply.buckets) {
         if (!next_epoch_height && bucket.header.epoch > epoch) next_epoch_height = height;
         TUVALO_TRY(api::check_complete_bucket(bucket, prefix));
-        if (std::ranges::count(bucket.outputs, tag, &crypto::StealthOutput::tag) > 0) {
+        const bool is_after_range = std::cmp_greater(bucket.header.time_ms, range_.last_ms);
+        if (!is_after_range && std::ranges::count(bucket.outputs, tag, &crypto::StealthOutput::tag) > 0) {
           return make_error("it omitted note {} of epoch {}, at height {}", count_entries(epoch), epoch, height);
         }
-        if (++height == end_height || (next_epoch_height && !bucket.outputs.empty())) {
+        if (++height == end_height || ((next_epoch_height || is_after_range) && !bucket.outputs.empty())) {
           TUVALO_TRY(check_in_history(bucket));
           return next_epoch_height.value_or(height);
         }
@@ -340,6 +363,9 @@ class Updater {
   api::IndexSummary summary_;
   std::deque<EpochScan> scans_;
   std::map<protocol::MarketId, protocol::Size> positions_;
+  bool has_every_position_ = statement_.first_epoch == Epoch(1);  // an absent one is zero
+  TimeRange range_;
+  EntryHandler on_entry_;  // set only for a range
 };
 
 // Whether a proof needs blocks of epochs before the statement's own.
@@ -347,6 +373,11 @@ bool needs_restart(const Statement& statement, const UpdateOptions& options) {
   if (options.proves_completeness) return !statement.is_proven_complete;
   if (options.trusts_observer || statement.has_newest_entries) return false;
   return statement.epoch_info.epoch > (statement.entries.empty() ? Epoch(0) : statement.entries.back().epoch);
+}
+
+Result<> check_options(const UpdateOptions& options) {
+  if (options.bucket_size > 0 && options.bucket_size <= max_bucket_size) return {};
+  return make_error("the bucket size must be from 1 to {}, not {}", max_bucket_size, options.bucket_size);
 }
 
 Result<> update_from_observer(Statement& statement, const crypto::ViewerKey& key, api::ApiClient& observer,
@@ -394,9 +425,7 @@ void Statement::decode_from(Decoder& decoder) {
 
 Result<> update_statement(Statement& statement, const crypto::ViewerKey& key, api::ApiClient& observer,
                           const UpdateOptions& options) {
-  if (options.bucket_size == 0 || options.bucket_size > max_bucket_size) {
-    return make_error("the bucket size must be from 1 to {}, not {}", max_bucket_size, options.bucket_size);
-  }
+  TUVALO_TRY(check_options(options));
   if (statement.genesis && options.chain_id && statement.genesis->compute_chain_id() != *options.chain_id) {
     return make_error("the saved statement belongs to the chain {}", to_hex(statement.genesis->compute_chain_id()));
   }
@@ -408,6 +437,21 @@ Result<> update_statement(Statement& statement, const crypto::ViewerKey& key, ap
   if (!updated) return make_error("observer {}: {}", observer.get_url(), updated.error().message);
   if (copy) statement = std::move(*copy);
   return {};
+}
+
+Result<Statement> stream_range(const crypto::ViewerKey& key, api::ApiClient& observer, Epoch first_epoch,
+                               TimeRange range, const UpdateOptions& options, const EntryHandler& on_entry) {
+  TUVALO_TRY(check_options(options));
+  const auto stream = [&]() -> Result<Statement> {
+    Statement statement{TUVALO_TRY(fetch_genesis(observer, options.chain_id)), std::max(first_epoch, Epoch(1))};
+    protocol::CommitteePtr trusted = TUVALO_TRY(protocol::create_genesis_committee(*statement.genesis));
+    TUVALO_TRY(Updater(statement, key, observer, options, std::move(trusted)).stream_range(range, on_entry));
+    statement.entries.clear();
+    return statement;
+  };
+  Result<Statement> streamed = stream();
+  if (!streamed) return make_error("observer {}: {}", observer.get_url(), streamed.error().message);
+  return streamed;
 }
 
 }  // namespace tuvalo::statement

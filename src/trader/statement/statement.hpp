@@ -59,4 +59,19 @@ inline constexpr uint32_t max_bucket_size = 1024;
 [[nodiscard]] Result<> update_statement(Statement& statement, const crypto::ViewerKey& key, api::ApiClient& observer,
                                         const UpdateOptions& options = {});
 
+// The milliseconds that a date or a time spans, both included.
+struct TimeRange {
+  int64_t first_ms = 0;
+  int64_t last_ms = INT64_MAX;
+};
+
+using EntryHandler = std::function<void(const Entry&, const api::MarketDirectory&)>;
+
+// Passes the entries of `range` to `on_entry`, in order, with the guarantees that update_statement() gives for
+// `options`. Each entry is proven when it is passed, but only success shows that none is missing. It reads the epochs
+// around the range only, and its memory does not grow with the entries. The result has no entries, and cannot be saved.
+[[nodiscard]] Result<Statement> stream_range(const crypto::ViewerKey& key, api::ApiClient& observer,
+                                             protocol::Epoch first_epoch, TimeRange range, const UpdateOptions& options,
+                                             const EntryHandler& on_entry);
+
 }  // namespace tuvalo::statement

@@ -385,7 +385,8 @@ TEST(Format, WritesJsonCsvAndATable) {
       format_entries(entries, markets, require_value(parse_format("CSV"))),
       AllOf(HasSubstr("\n2,0,deposit,,,,,,,1000,1000,,,,,00"),
             HasSubstr("\n3,0,fill,0,sell,maker,1234,5,7,-7,993,0,42,,,00"),
-            HasSubstr("00,1970-01-01 00:00:00.000,BTCUSDC,trading,123.4,0.005,0.000,0.000007,-0.000007,0.000993\n")));
+            HasSubstr("00,1970-01-01 "
+                      "00:00:00.000,BTCUSDC,trading,123.4,0.005,0.000,0.000007,-0.000007,0.000993,0,0.000000,,\n")));
   EXPECT_THAT(format_entries(entries, markets, Format::table), testing::ContainsRegex("BTCUSDC +sell +123.4 +0.005"));
 }
 
