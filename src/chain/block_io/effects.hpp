@@ -3,6 +3,7 @@
 #pragma once
 
 #include "block_io/opened_block.hpp"
+#include "block_io/state_proofs.hpp"
 #include "block_io/stream_gap.hpp"
 #include "protocol/account_update.hpp"
 #include "protocol/public_result.hpp"
@@ -71,7 +72,8 @@ struct Effects {
   std::vector<AccountActivity> activities;
   std::vector<StreamGap> stream_gaps;
   protocol::PublicResult public_result;
-  protocol::StateRoots state_roots;  // without `heartbeat_root`, which the Settler computes
+  protocol::StateRoots state_roots;  // The Settler adds those of `state_views`.
+  std::shared_ptr<const StateViews> state_views;  // null in protocol versions 1 to 3
   std::optional<protocol::PendingEpoch> pending_epoch;
   std::optional<protocol::EpochInfo> next_epoch;
   bool is_snapshot_height = false;

@@ -252,6 +252,11 @@ protocol::AccountView Exchange::get_account_summary(AccountIndex account) const 
   return make_account_summary(*state_, account);
 }
 
+size_t Exchange::get_open_order_count(AccountIndex account) const {
+  TUVALO_ASSERT(account < get_account_count());
+  return size_t{state_->accounts[account].resting_order_count} + state_->accounts[account].trigger_count;
+}
+
 protocol::AccountView Exchange::get_account_view(AccountIndex account) const {
   protocol::AccountView view = get_account_summary(account);
   view.open_orders = list_open_orders(*state_, account);

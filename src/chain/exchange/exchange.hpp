@@ -133,6 +133,7 @@ class Exchange {
   // The view without `open_orders`, whose cost does not depend on the number of orders.
   protocol::AccountView get_account_summary(AccountIndex account) const;
   protocol::AccountView get_account_view(AccountIndex account) const;
+  size_t get_open_order_count(AccountIndex account) const;
   // The first and last id of each run of remembered client order ids.
   std::vector<std::pair<protocol::ClientOrderId, protocol::ClientOrderId>> list_used_id_runs(
       AccountIndex account) const;

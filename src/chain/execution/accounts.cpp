@@ -34,7 +34,17 @@ exchange::AccountIndex AccountTable::add_account(const PublicKey& key, const cry
   accounts_.push_back({.key = key, .id = crypto::derive_account_id(key), .stealth_keys = stealth_keys});
   indexes_.emplace(accounts_.back().id, index);
   ++unfunded_count_;
+  assign_heartbeat_slot(index);
   return index;
+}
+
+// A trader's connection shows the slot, so it follows from keys that only the trader and the validators hold. One
+// derived from the index would count registrations, and one derived from the id would identify the account.
+void AccountTable::assign_heartbeat_slot(exchange::AccountIndex index) {
+  Account& account = accounts_[index];
+  account.heartbeat_slot =
+      crypto::hash_encoded("tuvalo/heartbeat-slot", account.key, account.stealth_keys)[0] % heartbeat_slot_count;
+  slot_accounts_.at(account.heartbeat_slot).push_back(index);
 }
 
 void AccountTable::mark_funded(exchange::AccountIndex index) {
@@ -85,6 +95,7 @@ void AccountTable::decode_from(Decoder& decoder) {
     account.id = crypto::derive_account_id(account.key);
     if (!indexes_.emplace(account.id, indexes_.size()).second) decoder.fail("an account appears twice");
     if (!account.is_funded) ++unfunded_count_;
+    assign_heartbeat_slot(static_cast<exchange::AccountIndex>(&account - accounts_.data()));
   }
   for (const auto& [id, amounts] : held_deposits_) {
     if (amounts.empty()) decoder.fail("a list of held deposits is empty");

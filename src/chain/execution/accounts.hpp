@@ -7,6 +7,7 @@
 #include "exchange/exchange.hpp"
 #include "execution/fixed_bytes_equal.hpp"
 #include "protocol/account_update.hpp"
+#include "protocol/heartbeat.hpp"
 
 namespace tuvalo::execution {
 
@@ -22,6 +23,7 @@ struct alignas(64) Account {
   uint32_t slot = 0;  // in Effects::accounts while the block at `update_height` is applied; not part of the state
   protocol::AccountId id{};
 
+  uint8_t heartbeat_slot = 0;  // derived
   bool is_funded = false;
   protocol::Epoch note_epoch;
   uint64_t note_count = 0;  // in `note_epoch`
@@ -52,6 +54,9 @@ class AccountTable {
   const Account& operator[](exchange::AccountIndex index) const { return accounts_[index]; }
   size_t get_count() const { return accounts_.size(); }
   size_t get_unfunded_count() const { return unfunded_count_; }
+  std::span<const exchange::AccountIndex> get_slot_accounts(size_t heartbeat_slot) const {
+    return slot_accounts_.at(heartbeat_slot);
+  }
 
   // The account of `key` must not exist.
   exchange::AccountIndex add_account(const protocol::PublicKey& key, const crypto::StealthPublicKeys& stealth_keys);
@@ -80,6 +85,8 @@ class AccountTable {
     void add_amount(protocol::Money amount);
   };
 
+  void assign_heartbeat_slot(exchange::AccountIndex index);
+
   std::vector<Account> accounts_;
   std::map<protocol::AccountId, std::vector<protocol::Money>> held_deposits_;
   std::map<protocol::AccountId, HeldSummary> held_summaries_;  // Derived from `held_deposits_`.
@@ -87,6 +94,7 @@ class AccountTable {
   // Derived from `accounts_`.
   boost::unordered_flat_map<protocol::AccountId, exchange::AccountIndex, FixedBytesHash, FixedBytesEqual> indexes_;
   size_t unfunded_count_ = 0;
+  std::array<std::vector<exchange::AccountIndex>, protocol::heartbeat_slot_count> slot_accounts_;
 };
 
 }  // namespace tuvalo::execution

@@ -217,7 +217,7 @@ class BlockSettlement {
   }
 
   AccountUpdates commit_updates(std::vector<AccountId>& dummy_ids, WorkerPool& pool) {
-    std::vector<Hash> leaves(get_padded_count(updates_.size(), "update-count"));
+    std::vector<Hash> leaves(compute_update_leaf_count(effects_));
     dummy_ids.resize(leaves.size() - updates_.size());
     pool.run_for_each(leaves.size(), task_account_count, [&](size_t index) {
       leaves[index] = index < updates_.size() ? updates_[index].compute_leaf_hash()

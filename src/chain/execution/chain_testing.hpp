@@ -128,7 +128,7 @@ class ExecutedChain : public TestChain {
   const BlockResult& run_block() {
     blocks.push_back(make_block());
     const OpenedBlockPtr opened = open_block(blocks.back(), state.get_cursor(), keys, pool).value();
-    results.push_back(settler.settle(state.apply(opened), pool));
+    results.push_back(settler.settle(state.apply(opened), pool, &state_proofs));
     committee = state.get_committee();
     return *results.back();
   }
@@ -195,6 +195,7 @@ class ExecutedChain : public TestChain {
 
   std::vector<FullBlock> blocks;
   std::vector<BlockResultPtr> results;
+  StateProofsPtr state_proofs;  // of the last block
 
  private:
   ProtocolVersion get_next_version() const {

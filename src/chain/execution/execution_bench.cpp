@@ -27,6 +27,7 @@ struct Scenario {
 const Scenario normal_150k{{.rate_schedule = {{0, 150'000}}}, 100};
 const Scenario single_150k{.options = normal_150k.options, .warm_up_block_count = 100, .has_bundles = false};
 const Scenario normal_400k{{.rate_schedule = {{0, 400'000}}}};
+const Scenario many_accounts_400k{{.trader_count = 400'000, .rate_schedule = {{0, 400'000}}}};
 const Scenario reordered_400k{.options = normal_400k.options, .lane_count = 4};
 // Prices fall 5 s into the workload, and the next oracle reports come within the first 20 timed blocks.
 const Scenario cascade_150k{
@@ -167,7 +168,7 @@ void execute_blocks(benchmark::State& bench, const Scenario* scenario) {
     };
     const OpenedBlockPtr opened = open_block(*block++, state.get_cursor(), workload.chain.keys, pool).value();
     record_time("open_ms");
-    const Effects effects = state.apply(opened);
+    const Effects effects = state.apply(opened, pool);
     record_time("apply_ms");
     const BlockResultPtr result = settler.settle(effects, pool);
     record_time("settle_ms");
@@ -175,6 +176,7 @@ void execute_blocks(benchmark::State& bench, const Scenario* scenario) {
     follower.follow_block(opened);
     row["follow_ms"] = read_clock_ms(bench.range(0)) - start_ms;
     row["orders"] = result->header.order_count;
+    row["heartbeats"] = static_cast<double>(effects.state_views->entries.size());
     row["outputs"] = result->header.output_count;
     row["updates"] = static_cast<double>(result->updates.get_updates().size());
     row["update_bytes"] = static_cast<double>(encode(result->updates.get_updates()).size());
@@ -204,6 +206,7 @@ void configure_benchmark(benchmark::internal::Benchmark* bench) {
 BENCHMARK_CAPTURE(execute_blocks, normal_150k, &normal_150k)->Apply(configure_benchmark);
 BENCHMARK_CAPTURE(execute_blocks, single_150k, &single_150k)->Apply(configure_benchmark);
 BENCHMARK_CAPTURE(execute_blocks, normal_400k, &normal_400k)->Apply(configure_benchmark);
+BENCHMARK_CAPTURE(execute_blocks, many_accounts_400k, &many_accounts_400k)->Apply(configure_benchmark);
 BENCHMARK_CAPTURE(execute_blocks, reordered_400k, &reordered_400k)->Apply(configure_benchmark);
 BENCHMARK_CAPTURE(execute_blocks, cascade_150k, &cascade_150k)->Apply(configure_benchmark);
 BENCHMARK_CAPTURE(execute_blocks, cold_cascade_150k, &cold_cascade_150k)->Apply(configure_benchmark);

@@ -1,7 +1,7 @@
 // How many stealth outputs and update leaves a block shows, given how many it has.
 #pragma once
 
-#include "crypto/epoch_key.hpp"
+#include "block_io/effects.hpp"
 
 namespace tuvalo::execution {
 
@@ -11,5 +11,8 @@ inline constexpr size_t min_padded_count = 32;
 
 // `noise` is secret, uniform and used for one count of one block.
 size_t compute_padded_count(size_t real_count, const crypto::Hash& noise);
+
+// The block of `effects` must have an epoch key.
+size_t compute_update_leaf_count(const Effects& effects);
 
 }  // namespace tuvalo::execution

@@ -13,7 +13,7 @@ constexpr size_t task_channel_count = 32;  // about 400 µs
 
 Settler::Settler(const ChainId& chain_id) : chain_id_(chain_id), last_root_(chain_id) {}
 
-BlockResultPtr Settler::settle(const Effects& effects, WorkerPool& pool) {
+BlockResultPtr Settler::settle(const Effects& effects, WorkerPool& pool, StateProofsPtr* state_proofs) {
   const Hashed<Block>& block = *effects.block->block;
   TUVALO_ASSERT(block.height == get_height() + 1);
   auto result = std::make_shared<BlockResult>();
@@ -27,12 +27,21 @@ BlockResultPtr Settler::settle(const Effects& effects, WorkerPool& pool) {
                       .verdict_hash = effects.block->verdict_hash,
                       .public_hash = compute_hash(effects.public_result)};
   header.output_root = compute_output_root({});
-  if (block.version > last_frozen_version) header.state_roots = effects.state_roots;
-  if (effects.block->key) {
+  const auto commit_accounts = [&] {
+    if (!effects.block->key) return;
     derive_channels(effects, pool);
     const auto settle = block.version <= last_frozen_version ? frozen::settle_accounts : settle_accounts;
     settle(effects, channels_, *result, header, pool);
-  }
+  };
+  const auto commit_state = [&] {
+    if (!effects.state_views) return;
+    auto proofs = std::make_shared<const StateProofs>(effects.state_views);
+    header.state_roots = effects.state_roots;
+    header.state_roots->heartbeat_root = proofs->get_tree().get_root();
+    header.state_roots->markets_hash = compute_markets_hash(proofs->get_markets());
+    if (state_proofs != nullptr) *state_proofs = std::move(proofs);
+  };
+  pool.run_for_each(2, 1, [&](size_t task) { task == 0 ? commit_accounts() : commit_state(); });
   header.output_count = static_cast<uint32_t>(result->outputs.size());
   header.update_root = result->updates.get_root();
   if (effects.next_epoch) header.next_epoch_hash = compute_hash(*effects.next_epoch);

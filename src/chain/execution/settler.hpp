@@ -12,8 +12,9 @@ class Settler {
   // Before the first block. Also the target for decoding.
   explicit Settler(const protocol::ChainId& chain_id = {});
 
-  // `effects` must be those of the next height.
-  BlockResultPtr settle(const Effects& effects, WorkerPool& pool);
+  // `effects` must be those of the next height. `state_proofs` is set from protocol version 4. It is no part of the
+  // result, which validators keep for much longer.
+  BlockResultPtr settle(const Effects& effects, WorkerPool& pool, StateProofsPtr* state_proofs = nullptr);
 
   protocol::Height get_height() const { return protocol::Height(history_.get_leaf_count()); }
   // The result root of get_height(); the chain id at height 0.

@@ -1,6 +1,7 @@
 #include "execution/state.hpp"
 
 #include "execution/migration.hpp"
+#include "execution/state_views.hpp"
 
 namespace tuvalo::execution {
 
@@ -46,7 +47,14 @@ Effects State::run_block(Effects effects) {
   return std::visit([&](auto& data) { return apply_block(data, std::move(effects)); }, data_->value);
 }
 
-Effects State::apply(const OpenedBlockPtr& block) { return run_block({block}); }
+Effects State::apply(const OpenedBlockPtr& block, WorkerPool& pool) {
+  const uint64_t previous_time_ms = std::visit([](const auto& data) { return data.time_ms; }, data_->value);
+  Effects effects = run_block({block});
+  if (const auto* data = std::get_if<StateData>(&data_->value))
+    effects.state_views = collect_state_views(*data, effects, previous_time_ms, pool);
+  return effects;
+}
+
 void State::follow_block(const OpenedBlockPtr& block) { run_block({.block = block, .is_complete = false}); }
 
 const DepositTracker& State::get_deposits() const { return std::get<StateData>(data_->value).deposits; }
@@ -191,17 +199,7 @@ std::vector<AccountActivity> State::list_funded_accounts() const {
 }
 
 std::vector<MarketView> State::get_markets() const {
-  return std::visit(
-      [&](const auto& data) -> std::vector<MarketView> {
-        const auto& exchange = data.exchange;
-        std::vector<MarketView> markets;
-        markets.reserve(exchange.get_market_count());
-        for (size_t market = 0; market < exchange.get_market_count(); ++market) {
-          markets.push_back({exchange.get_market_parameters(market), exchange.get_market_status(market)});
-        }
-        return markets;
-      },
-      data_->value);
+  return std::visit([](const auto& data) { return list_markets(data.exchange); }, data_->value);
 }
 
 std::vector<OraclePrice> State::compute_oracle_prices() const {

@@ -26,7 +26,8 @@ class State {
   ~State();
 
   // `block` must be the next finalized block, and not an epoch tail.
-  Effects apply(const OpenedBlockPtr& block);
+  // `pool` reads the accounts that have a heartbeat in it.
+  Effects apply(const OpenedBlockPtr& block, WorkerPool& pool = get_inline_pool());
   // The same transition, faster because it reports nothing.
   void follow_block(const OpenedBlockPtr& block);
 

@@ -1,0 +1,111 @@
+#include "execution/state_views.hpp"
+
+#include <bitset>
+
+#include "execution/padding.hpp"
+
+namespace tuvalo::execution {
+
+using namespace protocol;
+using exchange::AccountIndex;
+
+namespace {
+
+// Task sizes of roughly 100 to 400 µs.
+constexpr size_t task_account_count = 128;
+constexpr size_t task_dummy_count = 2048;
+constexpr size_t prefetch_distance = 4;
+constexpr size_t reserved_view_bytes = 256;
+
+using SlotSet = std::bitset<heartbeat_slot_count>;
+
+SlotSet find_due_slots(uint64_t previous_time_ms, uint64_t time_ms) {
+  const uint64_t last_tick = time_ms / heartbeat_tick_ms;
+  const uint64_t tick_count = std::min(last_tick - previous_time_ms / heartbeat_tick_ms, heartbeat_slot_count);
+  SlotSet slots;
+  for (uint64_t offset = 0; offset < tick_count; ++offset) slots.set((last_tick - offset) % heartbeat_slot_count);
+  return slots;
+}
+
+std::vector<AccountIndex> select_accounts(const AccountTable& accounts, const SlotSet& due_slots,
+                                          const Effects& effects) {
+  const SlotSet slots = accounts.get_count() <= min_heartbeat_leaf_count ? ~SlotSet() : due_slots;
+  std::vector<AccountIndex> indexes;
+  for (size_t slot = 0; slot < slots.size(); ++slot) {
+    if (slots[slot]) std::ranges::copy(accounts.get_slot_accounts(slot), std::back_inserter(indexes));
+  }
+  for (const TouchedAccount& touched : effects.accounts) {
+    if (touched.index && !slots[accounts[*touched.index].heartbeat_slot]) indexes.push_back(*touched.index);
+  }
+  return indexes;
+}
+
+// A path shows the leaf count. It follows from the block's time, the leaf count of the update tree and a power of two,
+// since noise would average out over blocks and show the number of accounts. The margin covers uneven slots.
+size_t compute_leaf_count(size_t account_count, const SlotSet& due_slots, size_t update_leaf_count, size_t real_count) {
+  const size_t share = std::bit_ceil(account_count + account_count / 4) * due_slots.count() / heartbeat_slot_count;
+  const size_t padded_count = std::max(share, min_heartbeat_leaf_count) + update_leaf_count;
+  return real_count <= padded_count ? padded_count : std::bit_ceil(real_count);
+}
+
+// Fills `entries` for the accounts of `indexes`, and returns the buffer that they refer to.
+Bytes make_entries(const StateData& state, const crypto::EpochSecret& secret, const SlotSet& due_slots,
+                   std::span<const AccountIndex> indexes, std::span<HeartbeatEntry> entries) {
+  Bytes buffer;
+  buffer.reserve(indexes.size() * reserved_view_bytes);
+  std::vector<size_t> offsets{0};
+  for (size_t i = 0; i < indexes.size(); ++i) {
+    if (i + prefetch_distance < indexes.size()) state.exchange.prefetch_account(indexes[i + prefetch_distance]);
+    const AccountIndex index = indexes[i];
+    const Account& account = state.accounts[index];
+    const bool has_open_orders = state.exchange.get_open_order_count(index) <= max_heartbeat_order_count;
+    Encoder(buffer).write(has_open_orders ? state.exchange.get_account_view(index)
+                                          : state.exchange.get_account_summary(index));
+    // With a purpose of up to 5 letters, the function hashes one SHA-256 block.
+    const Hash salt = secret.compute_prf("salt", state.cursor.height.value, index);
+    const Heartbeat heartbeat{account.id, crypto::truncate_bytes<sizeof(Heartbeat::salt)>(salt), account.update_height,
+                              has_open_orders, compute_view_hash(ByteView(buffer).subspan(offsets.back()))};
+    entries[i] = {heartbeat, compute_hash(heartbeat), {}, due_slots[account.heartbeat_slot]};
+    offsets.push_back(buffer.size());
+  }
+  for (size_t i = 0; i < entries.size(); ++i)
+    entries[i].view_encoding = ByteView(buffer).subspan(offsets[i], offsets[i + 1] - offsets[i]);
+  return buffer;
+}
+
+}  // namespace
+
+std::shared_ptr<const StateViews> collect_state_views(const StateData& state, const Effects& effects,
+                                                      uint64_t previous_time_ms, WorkerPool& pool) {
+  auto views = std::make_shared<StateViews>();
+  views->markets = list_markets(state.exchange);
+  // No account registers before the first epoch key.
+  if (!effects.block->key) return views;
+
+  const crypto::EpochSecret& secret = effects.block->key->get_secret();
+  const uint64_t height = state.cursor.height.value;
+  const SlotSet due_slots = find_due_slots(previous_time_ms, state.time_ms);
+  const std::vector<AccountIndex> indexes = select_accounts(state.accounts, due_slots, effects);
+  const size_t leaf_count = compute_leaf_count(state.accounts.get_count(), due_slots,
+                                               compute_update_leaf_count(effects), indexes.size());
+  views->entries.resize(indexes.size());
+  views->buffers.resize((indexes.size() + task_account_count - 1) / task_account_count);
+  views->dummy_leaves.resize(leaf_count - indexes.size());
+
+  const size_t dummy_task_count = (views->dummy_leaves.size() + task_dummy_count - 1) / task_dummy_count;
+  pool.run_for_each(views->buffers.size() + dummy_task_count, 1, [&](size_t task) {
+    if (task < views->buffers.size()) {
+      const size_t begin = task * task_account_count;
+      const size_t count = std::min(task_account_count, indexes.size() - begin);
+      views->buffers[task] = make_entries(state, secret, due_slots, std::span(indexes).subspan(begin, count),
+                                          std::span(views->entries).subspan(begin, count));
+      return;
+    }
+    const size_t begin = (task - views->buffers.size()) * task_dummy_count;
+    for (size_t index = begin; index < std::min(begin + task_dummy_count, views->dummy_leaves.size()); ++index)
+      views->dummy_leaves[index] = secret.compute_prf("pad", height, index);
+  });
+  return views;
+}
+
+}  // namespace tuvalo::execution
