@@ -34,7 +34,7 @@ test("no SDK or terminal order executes again after the chain has forgotten its 
   let lastId = FIRST_ID;
   await waitUntil("the chain has forgotten the first id", async () => {
     await Promise.all(Array.from({ length: 500 }, () => sendOrder((lastId += 1000n)).waitUntilFinal(timeoutMs)));
-    return (await trader.readAccount()).usedIdRuns.every(({ first }) => first !== FIRST_ID);
+    return (await trader.readAccountWithUsedIds()).usedIdRuns.every(({ first }) => first !== FIRST_ID);
   });
   assert.equal((await sendFirstOrder()).refusal, "client_order_id_too_old");
   await assert.rejects(

@@ -12,8 +12,8 @@ import type { PromisePath } from "./order-sender.js";
 import { OrderTracker } from "./order-tracker.js";
 import { ProgressChecker } from "./progress-checker.js";
 import { RefusalSearch } from "./refusal-search.js";
-import type { MessageOf, Preconfirmation, ProvenUpdates, ValidatorMessage } from "./schema/messages.js";
-import type { AccountUpdate } from "./schema/trading.js";
+import type { MessageOf, Preconfirmation, ProvenMarkets, ProvenUpdates, ValidatorMessage } from "./schema/messages.js";
+import type { AccountUpdate, MarketsSnapshot } from "./schema/trading.js";
 import { Session } from "./session.js";
 import type { SessionHandler } from "./session.js";
 import { UpdateChecker } from "./update-checker.js";
@@ -34,6 +34,7 @@ const leaderMessageKinds: readonly ValidatorMessage["kind"][] = ["preconfirmatio
 
 export interface AccountListener {
   onUpdate(update: AccountUpdate): void;
+  onMarkets(snapshot: MarketsSnapshot): void;
   onFailure(cause: Error, validator: number | undefined): void;
   /** The account's updates can never be read again. */
   onFatalError(reason: string): void;
@@ -58,6 +59,9 @@ export class AccountClient implements SessionHandler {
   private mayMissUpdates = false;
   private isFetchingUpdates = false;
   private isProvingDrop = false;
+  private hasMarketsSubscription = false;
+  private marketParameters: ProvenMarkets["parameters"] = [];
+  private marketsHeight = 0n;
 
   constructor(
     private readonly context: LinkContext,
@@ -86,6 +90,7 @@ export class AccountClient implements SessionHandler {
     );
     this.updateChecker = new UpdateChecker(
       context.verifier,
+      context.signer.accountId,
       this.session,
       this.tracker,
       this.witnesses,
@@ -116,7 +121,14 @@ export class AccountClient implements SessionHandler {
     return this.updateHeight;
   }
 
+  subscribeToMarkets(): void {
+    if (!this.hasMarketsSubscription) this.session.link?.sendMessage({ kind: "marketsSubscription" });
+    this.hasMarketsSubscription = true;
+  }
+
   onReady(): void {
+    this.updateChecker.onReady();
+    if (this.hasMarketsSubscription) this.session.link?.sendMessage({ kind: "marketsSubscription" });
     this.sender.resendBundles();
     this.queue.scheduleSigning();
   }
@@ -128,6 +140,11 @@ export class AccountClient implements SessionHandler {
       if (message.kind === "preconfirmation" && validator !== undefined) this.handlePreconfirmation(message, validator);
       if (message.kind === "openRound" && validator !== undefined) this.tracker.addOpenRound(validator, message);
       if (message.kind === "provenUpdates") this.handleUpdates(message);
+      if (message.kind === "provenMarkets") this.handleMarkets(message);
+      // Those before the login's reply belong to no link yet.
+      if (message.kind === "provenHeartbeats" && this.session.link !== undefined)
+        this.raiseUpdateHeight(this.updateChecker.addHeartbeats(message));
+      if (message.kind === "status" && this.session.link !== undefined) this.updateChecker.checkStatus(message);
       if (message.kind === "refusals") this.handleRefusals(message);
     } catch (error) {
       if (!(error instanceof UnknownEpochError)) throw error;
@@ -145,7 +162,9 @@ export class AccountClient implements SessionHandler {
     if (link !== undefined && !this.isFetchingUpdates && (this.mayMissUpdates || this.tracker.hasGap)) {
       void this.fetchUpdates(link);
     }
-    if (!this.isProvingDrop && !this.tracker.hasGap && this.tracker.hasOrderExpiredAt(head.height))
+    // A direct client wants the sooner answer. In a stall no heartbeat comes.
+    const needsStatements = !this.updateChecker.hasHeartbeats || this.sender.isDirect || this.session.isStalled;
+    if (needsStatements && !this.isProvingDrop && !this.tracker.hasGap && this.tracker.hasOrderExpiredAt(head.height))
       void this.proveDrop();
     if (link !== undefined) this.updateChecker.onTick();
     this.searchForRefusals();
@@ -227,6 +246,16 @@ export class AccountClient implements SessionHandler {
       this.raiseUpdateHeight(update.height);
       if (this.tracker.addUpdate(update, proven.certificate.header.timeMs)) this.listener.onUpdate(update);
     }
+  }
+
+  private handleMarkets(proven: ProvenMarkets): void {
+    if (!this.hasMarketsSubscription) return;
+    // The parameters come only when they have changed, so they are kept even if this message cannot be verified.
+    if (proven.parameters.length > 0) this.marketParameters = proven.parameters;
+    const snapshot = this.context.verifier.verifyMarkets({ ...proven, parameters: this.marketParameters });
+    if (snapshot.height <= this.marketsHeight) return;
+    this.marketsHeight = snapshot.height;
+    this.listener.onMarkets(snapshot);
   }
 
   /** Requests updates until a reply adds none and no gap remains. A validator that cannot close the gap is left. */

@@ -23,6 +23,7 @@ const maxUnconfirmedAdvanceMs = 6000;
 
 export class ChainHead {
   height = 0n;
+  timeMs = 0n;
   /** The monotonic times at which the result was first verified, and last shown as a validator's newest. */
   verifiedAtMs = -Infinity;
   shownAtMs = -Infinity;
@@ -31,7 +32,6 @@ export class ChainHead {
   /** The last status gave a high age for a result that came in step with its block time. */
   isAgeOverstated = false;
   private liveStatusAtMs = -Infinity;
-  private timeMs = 0n;
   private shownAgeMs = 0;
   /** When a validator last showed a lower result as its newest. */
   private previousShownAtMs = -Infinity;

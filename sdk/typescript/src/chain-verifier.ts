@@ -11,7 +11,9 @@ import { UnknownEpochError, UnsupportedVersionError, VerificationError } from ".
 import { ResultStatement } from "./schema/chain.js";
 import type { EpochProof, EpochPublicKeys, Genesis, ResultCertificate, ValidatorInfo } from "./schema/chain.js";
 import { DropStatement, LeaderPromise, protocolVersion } from "./schema/messages.js";
-import type { Preconfirmation, ProvenUpdates } from "./schema/messages.js";
+import type { Preconfirmation, MessageOf, ProvenHeartbeats, ProvenMarkets, ProvenUpdates } from "./schema/messages.js";
+import { AccountView, MarketViews } from "./schema/trading.js";
+import type { MarketsSnapshot } from "./schema/trading.js";
 
 const maxCachedKeyCount = 256;
 // An epoch ends a few blocks after the result in the next one's proof, and no validator votes far ahead of execution.
@@ -150,6 +152,40 @@ export class ChainVerifier {
       throw new VerificationError(`an update is not under the update root of height ${certificate.header.height}`);
     }
     this.verifyCertificate(certificate);
+  }
+
+  verifyHeartbeats({ certificate, indexes, heartbeats, proof }: ProvenHeartbeats): void {
+    const { height, stateRoots } = certificate.header;
+    const leaves = heartbeats.map((heartbeat) => heartbeat.hash);
+    if (stateRoots === undefined || !verifyMerkleProof(stateRoots.heartbeatRoot, indexes, leaves, proof)) {
+      throw new VerificationError(`a heartbeat is not under the heartbeat root of height ${height}`);
+    }
+    this.verifyCertificate(certificate);
+  }
+
+  /** Returns the one heartbeat, which commits to `view`. */
+  verifyAccount({ proof, view }: MessageOf<"proofReply">): ProvenHeartbeats["heartbeats"][number] {
+    this.verifyHeartbeats(proof);
+    const [heartbeat, ...others] = proof.heartbeats;
+    const viewHash = computeTaggedHash("tuvalo/account-view", encode(AccountView, view));
+    if (heartbeat === undefined || others.length > 0 || !equalBytes(heartbeat.viewHash, viewHash)) {
+      throw new VerificationError(`the account does not match its heartbeat of height ${proof.certificate.header.height}`);
+    }
+    return heartbeat;
+  }
+
+  verifyMarkets({ certificate, parameters, statuses }: ProvenMarkets): MarketsSnapshot {
+    const { height, stateRoots } = certificate.header;
+    const markets = parameters.flatMap((market, index) => {
+      const status = statuses[index];
+      return status === undefined ? [] : [{ parameters: market, ...status }];
+    });
+    const hash = computeTaggedHash("tuvalo/markets", encode(MarketViews, markets));
+    if (stateRoots === undefined || !equalBytes(stateRoots.marketsHash, hash)) {
+      throw new VerificationError(`the markets do not match the result of height ${height}`);
+    }
+    this.verifyCertificate(certificate);
+    return { height, markets };
   }
 
   /** Returns the index of the leader that promised to include the orders. */

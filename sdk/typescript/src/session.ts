@@ -9,6 +9,7 @@ import { AnswerMonitor, confirmationTimeoutMs } from "./answer-monitor.js";
 import { drawBackoffMs } from "./backoff.js";
 import { ChainHead, maxResultLagMs, stallAgeMs } from "./chain-head.js";
 import { TimeoutError, toError, UnknownEpochError } from "./errors.js";
+import { LagMonitor } from "./lag-monitor.js";
 import { raceLinks } from "./link-race.js";
 import type { LinkTarget } from "./link-race.js";
 import type { ResultCertificate, ValidatorInfo } from "./schema/chain.js";
@@ -20,6 +21,8 @@ const tickMs = 10;
 const unconfirmedProbeDelayMs = 15;
 const unresolvedProbeDelayMs = 150;
 const idleProbeDelayMs = 1000;
+// In block time. A sample costs a round trip and a certificate, and without one the reported age grows by 5% of this.
+const idleAgeSampleIntervalMs = 4000;
 const probeTimeoutMs = 60;
 // Refusals are not signed, so a validator that gives nothing else is left.
 const maxRefusalStreakMs = 1000;
@@ -68,6 +71,7 @@ export class Session {
   linkLossHeight = 0n;
 
   private readonly abortController = new AbortController();
+  private readonly lagMonitor = new LagMonitor(Date.now(), performance.now());
   private connectTimeoutCount = 0;
   private ticker: NodeJS.Timeout | undefined;
   private attemptedLink: ValidatorLink | undefined;
@@ -248,13 +252,14 @@ export class Session {
 
   private handleMessage(link: ValidatorLink, message: ValidatorMessage): void {
     this.lastFrameTimeMs = this.activeTimeMs;
-    // Schedules come with every block, and would suppress the status requests that advance the head.
-    if (message.kind !== "leaderSchedule") this.lastReplyTimeMs = this.activeTimeMs;
+    // Schedules and markets come often, and would suppress the status requests that advance the head.
+    if (message.kind !== "leaderSchedule" && message.kind !== "provenMarkets") this.lastReplyTimeMs = this.activeTimeMs;
     try {
       if (message.kind === "status") this.handleStatus(link, message);
-      if (message.kind === "provenUpdates") {
+      if (message.kind === "provenUpdates" || message.kind === "provenHeartbeats") {
         this.addCertificate(message.certificate, true);
-        if (this.head.extrapolationMs >= idleProbeDelayMs && !link.awaitsStatus)
+        const intervalMs = message.kind === "provenUpdates" ? idleProbeDelayMs : idleAgeSampleIntervalMs;
+        if (this.head.extrapolationMs >= intervalMs && !link.awaitsStatus)
           link.sendMessage({ kind: "statusRequest", knownHeight: 0n });
       }
     } catch (error) {
@@ -286,6 +291,14 @@ export class Session {
         this.link?.close(new TimeoutError(`it gives an age of ${status.ageMs} ms for a new block`));
       }
     }
+    this.checkLag(link, status);
+  }
+
+  private checkLag({ statusRequestTimeMs }: ValidatorLink, { height, ageMs }: MessageOf<"status">): void {
+    if (this.isStalled || ageMs > stallAgeMs) this.lagMonitor.onStall(performance.now());
+    if (height !== this.head.height || statusRequestTimeMs === undefined) return;
+    if (this.lagMonitor.detectLag(Number(this.head.timeMs), Number(ageMs), statusRequestTimeMs))
+      throw new Error(`it gives the age ${ageMs} ms for the block of height ${height}, which is older by the client's clock`);
   }
 
   private updateSynchronization(link: ValidatorLink): void {
@@ -299,6 +312,7 @@ export class Session {
     if (certificate.header.height <= this.head.height) return;
     this.context.verifier.verifyCertificate(certificate);
     this.head.addVerifiedHeader(certificate.header, receivedAtMs, isPushed);
+    this.lagMonitor.onResult(Number(certificate.header.timeMs), receivedAtMs);
   }
 
   private handleTick(): void {

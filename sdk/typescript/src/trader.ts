@@ -34,10 +34,9 @@ import { Order } from "./order.js";
 import type { OrderHandle } from "./order.js";
 import { RequestOffsets } from "./request-offsets.js";
 import type { Genesis } from "./schema/chain.js";
-import { AccountSnapshot, MarketsSnapshot } from "./schema/trading.js";
-import type { AccountUpdate, PlaceOrder } from "./schema/trading.js";
+import type { AccountSnapshot, AccountUpdate, MarketsSnapshot, PlaceOrder } from "./schema/trading.js";
 import { SnapshotRead } from "./snapshot-read.js";
-import type { ReadContext, ReadQuery } from "./snapshot-read.js";
+import type { ReadContext, ReadSubject } from "./snapshot-read.js";
 import {
   encodeBatch,
   encodeRegistration,
@@ -91,6 +90,8 @@ export interface TraderStatus {
 export interface TraderEvents {
   /** Each of the account's updates, once and in order. */
   update: [update: AccountUpdate];
+  /** After `subscribeToMarkets`: the markets, and each change of a mark, a funding rate or a parameter, up to 10 a second. */
+  markets: [snapshot: MarketsSnapshot];
   /** The state changed. */
   status: [status: TraderStatus];
   /** A validator failed, timed out or sent a forgery. The client has already left it. */
@@ -132,7 +133,7 @@ const checkTraderOptions = createArgumentCheck("new Trader", {
   }),
 });
 // The last three are those of every EventEmitter.
-const checkEventName = oneOf(["update", "status", "validatorFailure", "error", "newListener", "removeListener"]);
+const checkEventName = oneOf(["update", "markets", "status", "validatorFailure", "error", "newListener", "removeListener"]);
 const checkExpiryBlocks = optional(integerIn(1, maxExpiryBlocks));
 const submitFields = { expiryBlocks: checkExpiryBlocks, requiresPredecessor: optional(anyBoolean) };
 const orExpiryBlocks =
@@ -187,10 +188,8 @@ export class Trader extends EventEmitter<TraderEvents> {
         this.pendingUpdates.push(update);
         queueMicrotask(() => this.emit("update", this.pendingUpdates.shift() as AccountUpdate));
       },
-      onFailure: (cause, validator) => {
-        this.lastFailure = cause.message;
-        queueMicrotask(() => this.emit("validatorFailure", cause, validator));
-      },
+      onMarkets: (snapshot) => queueMicrotask(() => this.emit("markets", snapshot)),
+      onFailure: this.reportFailure,
       onFatalError: (reason) => this.close(reason),
       onTick: () => this.reportState(),
     });
@@ -198,6 +197,7 @@ export class Trader extends EventEmitter<TraderEvents> {
     const offsets = new RequestOffsets();
     this.readContext = {
       verifier,
+      account: signer.accountId,
       session,
       witnesses,
       offsets,
@@ -206,6 +206,9 @@ export class Trader extends EventEmitter<TraderEvents> {
       confirmedEncodings: new Map(),
       lastConfirmers: undefined,
       lastReadHeight: 0n,
+      lastAccountHeight: 0n,
+      firstReadHeight: undefined,
+      onForgery: this.reportFailure,
       getUpdateHeight: () => this.client.getUpdateHeight(),
     };
   }
@@ -315,31 +318,37 @@ export class Trader extends EventEmitter<TraderEvents> {
     )[0] as Order;
   }
 
-  /** More than a third of stake has given this answer. */
+  /**
+   * One validator proves the account's newest heartbeat, which is of its latest update or later, and values it at marks
+   * of the last 0.9 s. Where no heartbeat serves, more than a third of stake has given the answer.
+   */
   @checked({})
   readAccount(): Promise<AccountSnapshot> {
-    return this.requestAccount("accountRequest");
+    return this.readSnapshot("openOrders");
   }
 
-  /** Like `readAccount`, without open orders and used ids, and so quick for an account of any size. */
+  /** Like `readAccount`, without open orders, and so quick for an account of any size. */
   @checked({})
   readAccountSummary(): Promise<AccountSnapshot> {
-    return this.requestAccount("accountSummaryRequest");
+    return this.readSnapshot("summary");
   }
 
-  /** More than a third of stake has given this answer. A market's id is its index. */
+  /** Like `readAccount`, with `usedIdRuns`. It always needs more than a third of stake. */
+  @checked({})
+  readAccountWithUsedIds(): Promise<AccountSnapshot> {
+    return this.readSnapshot("usedIds");
+  }
+
+  /** One validator proves this answer. A market's id is its index. */
   @checked({})
   readMarkets(): Promise<MarketsSnapshot> {
-    return this.readSnapshot({
-      subject: "markets",
-      codec: MarketsSnapshot,
-      request: { kind: "marketsRequest", requestId: 0n },
-    });
+    return this.readSnapshot("markets");
   }
 
-  private requestAccount(kind: "accountRequest" | "accountSummaryRequest"): Promise<AccountSnapshot> {
-    const request = { kind, requestId: 0n, account: this.context.signer.accountId };
-    return this.readSnapshot({ subject: "account", codec: AccountSnapshot, request });
+  /** Starts the event `markets`. */
+  @checked({})
+  subscribeToMarkets(): void {
+    this.client.subscribeToMarkets();
   }
 
   private enqueueOperation(operation: Operation, options: SubmitOptions | number | undefined): Order {
@@ -360,28 +369,31 @@ export class Trader extends EventEmitter<TraderEvents> {
     return orders;
   }
 
-  /** Unless the chain is stalled, it returns no state from below a height that this trader has reported. */
-  private async readSnapshot<T extends { height: bigint }>(query: ReadQuery<T>): Promise<T> {
+  private readSnapshot(subject: "markets"): Promise<MarketsSnapshot>;
+  private readSnapshot(subject: Exclude<ReadSubject, "markets">): Promise<AccountSnapshot>;
+  private async readSnapshot(subject: ReadSubject): Promise<AccountSnapshot | MarketsSnapshot> {
+    const name = subject === "markets" ? subject : "account";
     const stallDeadlineMs = performance.now() + Math.min(this.options.timeoutMs ?? Infinity, defaultTimeoutMs) / 2;
     const { session, tracker } = this.client;
-    let read: SnapshotRead<T> | undefined;
+    let read: SnapshotRead | undefined;
     const runRound = async (link?: ValidatorLink) => {
       if (link === undefined && !session.isSynchronized && read === undefined) throw new Error(this.lastFailure);
       // In a halt, too few validators may be left to show it.
       if (link !== undefined && !session.isSynchronized && !(link.isStalled && performance.now() > stallDeadlineMs))
         await this.retryWithNewStatus(link, "the validator has shown no new block");
       const minHeight = getMaxHeight(session.head.height, tracker.deliveredHeight, this.readContext.lastReadHeight);
-      read ??= new SnapshotRead(this.readContext, query, minHeight);
+      read ??= new SnapshotRead(this.readContext, subject, minHeight);
       const answer = await read.runRound();
       if (answer !== undefined) return answer;
       if (read.isOverQuota) throw new Error("over_quota");
+      const cause = read.hasVotes ? "more than a third of stake did not confirm" : "no validator proved";
       throw new Error(
-        `more than a third of stake did not confirm an answer at height ${read.minHeight} or above; ${this.describeStatus()}`,
+        `${cause} an answer at height ${read.minHeight} or above; ${this.describeStatus()}`,
       );
     };
     const getExtensionMs = () => Math.min(read?.transferMs ?? 0, maxReadExtensionMs);
-    const result = await this.useLink(`reading the ${query.subject}`, runRound, getExtensionMs, runRound);
-    if ("reason" in result) throw new Error(`cannot read the ${query.subject}: ${result.reason}`);
+    const result = await this.useLink(`reading the ${name}`, runRound, getExtensionMs, runRound);
+    if ("reason" in result) throw new Error(`cannot read the ${name}: ${result.reason}`);
     return result.snapshot;
   }
 
@@ -417,6 +429,11 @@ export class Trader extends EventEmitter<TraderEvents> {
     }
     throw new TimeoutError(`${activity} took more than ${timeoutMs} ms: ${this.lastFailure}`);
   }
+
+  private readonly reportFailure = (cause: Error, validator: number | undefined): void => {
+    this.lastFailure = cause.message;
+    queueMicrotask(() => this.emit("validatorFailure", cause, validator));
+  };
 
   private readonly describeStatus = (): string => {
     const { state, height, ageMs } = this.getStatus();

@@ -1,10 +1,14 @@
-// Nothing shows that the client's validator withholds the account's newest update, so this asks other validators for
-// its height at intervals.
+// Finds that the client's validator withholds the account's newest update. Its heartbeats prove that it does not. While
+// none come, as for an account that is not registered, this asks other validators for that update's height at intervals.
+import { equalBytes } from "@noble/curves/utils.js";
+
 import type { ChainVerifier } from "./chain-verifier.js";
 import type { DropProver } from "./drop-prover.js";
 import { VerificationError } from "./errors.js";
 import type { OrderTracker } from "./order-tracker.js";
 import type { ResultCertificate, ValidatorInfo } from "./schema/chain.js";
+import type { MessageOf, ProvenHeartbeats } from "./schema/messages.js";
+import { heartbeatPeriodMs, isHeartbeatSuperseded } from "./schema/trading.js";
 import type { Session } from "./session.js";
 import type { WitnessLinks } from "./witness-links.js";
 
@@ -12,6 +16,10 @@ const checkIntervalMs = 2000;
 const requestTimeoutMs = 1000;
 
 export class UpdateChecker {
+  /** One has come, so the account is registered. */
+  hasHeartbeats = false;
+  /** The block time of the last one on the current link. */
+  private heartbeatTimeMs: bigint | undefined;
   private nextCheckTimeMs = performance.now() + checkIntervalMs;
   /** Those that gave the last proof. They are asked first. */
   private signers: ReadonlySet<number> = new Set();
@@ -20,14 +28,45 @@ export class UpdateChecker {
 
   constructor(
     private readonly verifier: ChainVerifier,
+    private readonly account: Uint8Array,
     private readonly session: Session,
     private readonly tracker: OrderTracker,
     private readonly witnesses: WitnessLinks,
     private readonly prover: DropProver,
   ) {}
 
+  /** A new link needs a heartbeat period to cover the account. */
+  onReady(): void {
+    this.heartbeatTimeMs = undefined;
+    if (this.nextCheckTimeMs !== Infinity) this.nextCheckTimeMs = performance.now() + checkIntervalMs;
+  }
+
+  /** Returns the height of the account's latest update that `proven` shows, or 0. */
+  addHeartbeats(proven: ProvenHeartbeats): bigint {
+    this.verifier.verifyHeartbeats(proven);
+    const heartbeat = proven.heartbeats.find(({ account }) => equalBytes(account, this.account));
+    if (heartbeat === undefined) return 0n;
+    const { height, timeMs } = proven.certificate.header;
+    this.hasHeartbeats = true;
+    if (timeMs > (this.heartbeatTimeMs ?? 0n)) this.heartbeatTimeMs = timeMs;
+    this.tracker.addDropProof(height, heartbeat.updateHeight);
+    return heartbeat.updateHeight;
+  }
+
+  /** A validator pushes a block's heartbeats before any later message, so its status shows whether it owes one. */
+  checkStatus({ height }: MessageOf<"status">): void {
+    const { head } = this.session;
+    if (height !== head.height || this.heartbeatTimeMs === undefined) return;
+    if (isHeartbeatSuperseded(this.heartbeatTimeMs, head.timeMs))
+      throw new Error(`it has withheld a heartbeat up to height ${height}`);
+  }
+
   onTick(): void {
-    if (performance.now() >= this.nextCheckTimeMs && !this.tracker.hasGap) void this.checkUpdates();
+    // A block's updates precede its heartbeats, hence the second period.
+    const isCovered =
+      this.heartbeatTimeMs !== undefined &&
+      !isHeartbeatSuperseded(this.heartbeatTimeMs + heartbeatPeriodMs, this.session.head.timeMs);
+    if (!isCovered && performance.now() >= this.nextCheckTimeMs && !this.tracker.hasGap) void this.checkUpdates();
   }
 
   private async checkUpdates(): Promise<void> {

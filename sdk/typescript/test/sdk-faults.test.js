@@ -90,6 +90,7 @@ test("a forged outcome is rejected, and another validator gives the true one", a
 test("an executed order is not reported as dropped when its outcome is withheld and every drop statement is forged", async (context) => {
   let isForging = false;
   const openTransport = interceptMessages((message) => {
+    if (message.kind === "provenHeartbeats") return undefined;
     if (!isForging) return message;
     if (message.kind === "provenUpdates") return undefined;
     if (message.kind === "updatesReply") return { ...message, blocks: [] };
@@ -109,11 +110,12 @@ test("an executed order is not reported as dropped when its outcome is withheld 
   assert.equal((await handle.waitUntilFinal(timeoutMs)).state, "saved");
 });
 
-test("a lost order is dropped, but only on the word of more than a third of stake", async (context) => {
+test("without heartbeats a lost order is dropped, but only on the word of more than a third of stake", async (context) => {
   const [{ client_address: firstAddress }] = (await devnet.readNodes()).validators;
   let isOnlyFirstHeard = true;
   let statementCount = 0;
   const alterMessage = (message, address) => {
+    if (message.kind === "provenHeartbeats") return undefined;
     if (message.kind !== "dropReply" || !isOnlyFirstHeard) return message;
     if (address !== firstAddress)
       return { ...message, statement: { ...message.statement, accounts: [], updateHeights: [] } };

@@ -30,7 +30,7 @@ for (const [name, forgeResult] of Object.entries(forgeries)) {
       return { ...message, result: forgeResult(message.result) };
     });
     const trader = await connectTrader(context, devnet, keys, { openTransport, preferredValidator: 0 });
-    for (const snapshot of [await trader.readAccount(), await trader.readAccountSummary()]) {
+    for (const snapshot of [await trader.readAccountWithUsedIds(), await trader.readAccountSummary()]) {
       assert.equal(snapshot.balance, balance);
       assert.ok(snapshot.height < 2n ** 40n);
     }
@@ -45,12 +45,13 @@ test("K13: validators that are never at one height together confirm reads", asyn
     return { ...message, result: { ...message.result, snapshot: { ...snapshot, height } } };
   });
   const trader = await connectTrader(context, devnet, keys, { openTransport });
-  for (let count = 0; count < 5; ++count) assert.ok((await trader.readAccount()).balance > 0n);
+  for (let count = 0; count < 5; ++count) assert.ok((await trader.readAccountWithUsedIds()).balance > 0n);
 });
 
-test("K13: an update that is never pushed is delivered to an idle trader", async (context) => {
+for (const withheldKinds of [["provenUpdates"], ["provenUpdates", "provenHeartbeats"]]) {
+test(`K13: an idle trader gets an update without any ${withheldKinds.join(" or ")}`, async (context) => {
   const openTransport = interceptMessages((message, address) => {
-    if (message.kind === "provenUpdates") return undefined;
+    if (withheldKinds.includes(message.kind)) return undefined;
     if (address !== addresses[0]) return message;
     if (message.kind === "dropReply") return undefined;
     return message.kind === "updatesReply" ? { ...message, blocks: [] } : message;
@@ -61,6 +62,7 @@ test("K13: an update that is never pushed is delivered to an idle trader", async
   const { height } = await submitUntilSaved(() => sender.placeOrder(order, expiryBlocks));
   await waitUntil("the withheld update is delivered", () => idle.updates.some((update) => update.height === height));
 });
+}
 
 test("C34: a trader leaves a validator that gives high ages for new blocks", async (context) => {
   const openTransport = interceptMessages((message, address) =>

@@ -1,4 +1,4 @@
-// Reads are confirmed by digests, also in a halt.
+// Reads that no heartbeat covers are confirmed by digests. Both kinds work in a halt.
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 
@@ -18,20 +18,27 @@ import {
 
 let devnet;
 let keys;
+let largeKeys;
 let addresses;
 
-before(async () => {
+before(async (context) => {
   devnet = await Devnet.start("--traders", 2, "--markets", 8, "--observers", 0, "--proof-profile", "none");
   keys = await readKeys(devnet, 0);
   addresses = (await devnet.readNodes()).validators.map((validator) => validator.client_address);
+  // With these orders the account's snapshot is long enough for a digest.
+  largeKeys = await readKeys(devnet, 1);
+  const trader = await connectTrader(context, devnet, largeKeys);
+  const placeOrder = async () => {
+    const order = await makeOrder(trader, "buy");
+    await submitUntilSaved(() => trader.placeOrder(order, expiryBlocks));
+  };
+  await Promise.all(Array.from({ length: 20 }, placeOrder));
+  trader.close();
 });
 after(() => devnet.stop());
 
-function forgeMarkets(message) {
-  for (const market of message.result?.snapshot?.markets ?? []) {
-    market.oraclePrice = 1n;
-    market.parameters.name = "FORGED";
-  }
+function forgeBalance(message) {
+  if (message.result?.snapshot) message.result.snapshot.balance = 1n;
   return message;
 }
 
@@ -48,22 +55,20 @@ function requestCopiesFromValidator0(openTransport) {
   };
 }
 
-test("C39: a forged price is outvoted by digests", async (context) => {
+test("C39: a forged copy is outvoted by digests", async (context) => {
   let digestCount = 0;
   let forgeryCount = 0;
   const openTransport = requestCopiesFromValidator0(
     interceptMessages((message, address) => {
       if (message.kind === "digestReply") ++digestCount;
-      if (message.kind === "marketsReply" && message.result.snapshot && address === addresses[0]) {
-        message.result.snapshot.markets[0].oraclePrice = 1n;
-        ++forgeryCount;
-      }
-      return message;
+      if (message.kind !== "accountReply" || address !== addresses[0]) return message;
+      ++forgeryCount;
+      return forgeBalance(message);
     }),
   );
   await waitUntil("a read has met the forgery", async () => {
-    const trader = await connectTrader(context, devnet, keys, { openTransport, preferredValidator: 0 });
-    assert.notEqual((await trader.readMarkets()).markets[0].oraclePrice, 1n);
+    const trader = await connectTrader(context, devnet, largeKeys, { openTransport, preferredValidator: 0 });
+    assert.notEqual((await trader.readAccountWithUsedIds()).balance, 1n);
     return forgeryCount > 0;
   });
   assert.ok(digestCount > 0);
@@ -72,23 +77,21 @@ test("C39: a forged price is outvoted by digests", async (context) => {
 test("C39: a copy that does not match the confirmed digest is replaced", async (context) => {
   let copyCount = 0;
   const openTransport = interceptMessages((message) =>
-    message.kind === "marketsReply" && ++copyCount === 1 ? forgeMarkets(message) : message,
+    message.kind === "accountReply" && ++copyCount === 1 ? forgeBalance(message) : message,
   );
-  const trader = await connectTrader(context, devnet, keys, { openTransport });
-  assert.notEqual((await trader.readMarkets()).markets[0].parameters.name, "FORGED");
+  const trader = await connectTrader(context, devnet, largeKeys, { openTransport });
+  assert.notEqual((await trader.readAccountWithUsedIds()).balance, 1n);
   assert.ok(copyCount >= 2);
 });
 
-test("C42: one validator's markets are not accepted while the others refuse", async (context) => {
+test("C42: one validator's forged markets are not accepted while the others refuse", async (context) => {
   let refusalEndTimeMs;
-  const interceptedTransport = interceptMessages((message, address) => {
-    if (address === addresses[0]) return forgeMarkets(message);
-    if (message.kind !== "marketsReply" && message.kind !== "digestReply") return message;
+  const openTransport = interceptMessages((message, address) => {
+    if (message.kind !== "marketsReply") return message;
+    if (address === addresses[0]) message.markets.parameters[0].name = "FORGED";
     refusalEndTimeMs ??= performance.now() + 2000;
-    if (performance.now() > refusalEndTimeMs) return message;
-    return { kind: "marketsReply", requestId: message.requestId, result: { kind: "failure", reason: "over_quota" } };
+    return address === addresses[0] || performance.now() > refusalEndTimeMs ? message : { ...message, markets: undefined };
   });
-  const openTransport = requestCopiesFromValidator0(interceptedTransport);
   const trader = await connectTrader(context, devnet, keys, { openTransport, preferredValidator: 0 });
   assert.notEqual((await trader.readMarkets()).markets[0].parameters.name, "FORGED");
 });
@@ -99,27 +102,28 @@ test("C40: a large account is transferred once", async (context) => {
     if (message.kind === "accountReply" && message.result.snapshot) ++copyCount;
     return message;
   });
-  const trader = await connectTrader(context, devnet, await readKeys(devnet, 1), { openTransport });
-  const placeOrder = async () => {
-    const order = await makeOrder(trader, "buy");
-    await submitUntilSaved(() => trader.placeOrder(order, expiryBlocks));
-  };
-  await Promise.all(Array.from({ length: 20 }, placeOrder));
-  assert.equal((await trader.readAccount()).openOrders.length, 20);
+  const trader = await connectTrader(context, devnet, largeKeys, { openTransport });
+  assert.equal((await trader.readAccountWithUsedIds()).openOrders.length, 20);
   assert.equal(copyCount, 1);
 });
 
+async function runWhilePaused(index, run) {
+  await signalValidator(devnet, index, "SIGSTOP");
+  try {
+    await run();
+  } finally {
+    await signalValidator(devnet, index, "SIGCONT");
+  }
+}
+
 /** Calls `run` while only validators 0 and 1 are running, and `trader` has noticed the halt. */
 function runInHalt(trader, run) {
-  return runWithSignal(devnet, 2, "SIGSTOP", async () => {
-    await signalValidator(devnet, 3, "SIGSTOP");
-    try {
+  return runWithSignal(devnet, 2, "SIGSTOP", () =>
+    runWhilePaused(3, async () => {
       await waitUntil("the trader is stalled", () => trader.getStatus().state === "stalled");
       await run();
-    } finally {
-      await signalValidator(devnet, 3, "SIGCONT");
-    }
-  });
+    }),
+  );
 }
 
 test("C37: in a halt, a validator that is behind gets the certificates", async (context) => {
@@ -138,8 +142,23 @@ test("C37: in a halt, a validator that is behind gets the certificates", async (
   const { height } = await trader.readMarkets();
   await runInHalt(trader, async () => {
     isBehind = true;
-    assert.ok((await trader.readAccount()).height >= height);
+    assert.ok((await trader.readAccountWithUsedIds()).height >= height);
   });
+});
+
+test("C37: with one validator left, a first read is proven", async (context) => {
+  const sender = await connectTrader(context, devnet, largeKeys);
+  const order = await makeOrder(sender, "buy");
+  const { height } = await submitUntilSaved(() => sender.placeOrder(order, expiryBlocks));
+  const trader = await connectTrader(context, devnet, largeKeys);
+  await runInHalt(trader, () =>
+    runWhilePaused(1, async () => {
+      const snapshot = await trader.readAccount();
+      assert.ok(snapshot.height >= height);
+      assert.equal(snapshot.openOrders.length, 21);
+      assert.ok((await trader.readMarkets()).height >= height);
+    }),
+  );
 });
 
 test("C37: with one validator left, the last confirmed state is read unless the account has changed", async (context) => {
@@ -147,19 +166,19 @@ test("C37: with one validator left, the last confirmed state is read unless the 
   const openTransport = interceptMessages((message, address) => {
     if (!isAlone || message.kind !== "accountReply" || !message.result.snapshot) return message;
     if (address !== addresses[0]) return { ...message, result: { kind: "failure", reason: "unavailable" } };
-    message.result.snapshot.balance = 1n;
-    return message;
+    return forgeBalance(message);
   });
-  const trader = await connectTrader(context, devnet, keys, { openTransport });
-  await trader.readAccount();
-  const order = await makeOrder(trader, "buy", { timeInForce: "ioc" });
-  const { height } = await submitUntilSaved(() => trader.placeOrder(order, expiryBlocks));
-  const summary = await trader.readAccountSummary();
+  const [stale, current] = await Promise.all([0, 1].map(() => connectTrader(context, devnet, keys, { openTransport })));
+  await stale.readAccountWithUsedIds();
+  const order = await makeOrder(stale, "buy", { timeInForce: "ioc" });
+  const { height } = await submitUntilSaved(() => stale.placeOrder(order, expiryBlocks));
+  await waitUntil("both traders have the update", () => current.getStatus().deliveredHeight >= height);
+  const snapshot = await current.readAccountWithUsedIds();
   let read;
-  await runInHalt(trader, async () => {
+  await runInHalt(stale, async () => {
     isAlone = true;
-    read = trader.readAccount();
-    assert.deepEqual(await trader.readAccountSummary(), summary);
+    read = stale.readAccountWithUsedIds();
+    assert.deepEqual(await current.readAccountWithUsedIds(), snapshot);
     isAlone = false;
   });
   assert.ok((await read).height >= height);

@@ -75,10 +75,10 @@ test("C5: a read skips snapshots from below a height that the trader has reporte
     return staleReplyCount-- > 0 ? { ...message, result: oldResult } : message;
   });
   const trader = await connectTrader(context, devnet, keys, { openTransport });
-  await trader.readAccount();
+  await trader.readAccountWithUsedIds();
   const { height } = await saveOrder(trader);
   staleReplyCount = 3;
-  assert.ok((await trader.readAccount()).height >= height);
+  assert.ok((await trader.readAccountWithUsedIds()).height >= height);
 });
 
 test("C2: a new trader's first read passes a validator that is cut off", async (context) => {
@@ -88,21 +88,26 @@ test("C2: a new trader's first read passes a validator that is cut off", async (
     return message;
   });
   const first = await connectTrader(context, devnet, keys, { openTransport: recordMessages });
-  await first.readAccount();
+  await waitUntil("a read was proven", async () => (await first.readAccount()) && frozen.proofReply);
+  await first.readAccountWithUsedIds();
   const { height } = await saveOrder(first);
   const openTransport = interceptMessages((message, address) => {
     if (address !== addresses[3]) return message;
     if (message.kind === "status") return { ...frozen.status, state: "stalled", ageMs: 60_000n };
+    if (message.kind === "proofReply") return { ...frozen.proofReply, requestId: message.requestId };
     return message.kind === "accountReply" ? { ...message, result: frozen.accountReply.result } : message;
   });
-  const second = await connectTrader(context, devnet, keys, { openTransport, preferredValidator: 3 });
-  assert.ok((await second.readAccount()).height >= height);
+  for (const method of ["readAccount", "readAccountWithUsedIds"]) {
+    const second = await connectTrader(context, devnet, keys, { openTransport, preferredValidator: 3 });
+    assert.ok((await second[method]()).height >= height);
+  }
 });
 
 test("C6: a trader whose validators are all stalled below its height says stalled", async (context) => {
   let oldStatus;
   let isHalted = false;
   const openTransport = interceptMessages((message) => {
+    if (message.kind === "provenHeartbeats" && isHalted) return undefined;
     if (message.kind !== "status") return message;
     oldStatus ??= message;
     return isHalted ? { ...oldStatus, state: "stalled", ageMs: 60_000n } : message;
@@ -156,6 +161,7 @@ test("C8: a drop is proven after the validators have ended the prover's logins",
   const openTransport = (options) => {
     let isLoggedOut = false;
     const alterMessage = (message) => {
+      if (message.kind === "provenHeartbeats") return undefined;
       if (message.kind !== "dropReply") return message;
       if (isLoggedOut) return { ...message, statement: { ...message.statement, accounts: [], updateHeights: [] } };
       return message;

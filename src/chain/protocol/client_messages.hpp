@@ -5,6 +5,7 @@
 #include "protocol/batch.hpp"
 #include "protocol/bundle.hpp"
 #include "protocol/genesis.hpp"
+#include "protocol/heartbeat.hpp"
 #include "protocol/promise.hpp"
 #include "protocol/result.hpp"
 #include "protocol/supported_version.hpp"
@@ -115,25 +116,37 @@ struct AccountSummaryRequest {
   TUVALO_FIELDS(request_id, account)
 };
 
-enum class AccountDetail : uint8_t { summary, with_open_orders };
+// Each includes the ones before it.
+enum class AccountDetail : uint8_t { summary, with_open_orders, with_used_ids };
+
+inline bool is_detail_covered(const Heartbeat& heartbeat, AccountDetail detail) {
+  return detail <= (heartbeat.has_open_orders ? AccountDetail::with_open_orders : AccountDetail::summary);
+}
 
 struct MarketsRequest {
   uint64_t request_id = 0;
   TUVALO_FIELDS(request_id)
 };
 
-// The reply is a DigestReply in place of a long snapshot, and otherwise that of `request`.
+// The reply is a ProofReply if the validator has a heartbeat that serves. Otherwise it is a DigestReply in place of a
+// long snapshot, or else that of `request`.
 struct DigestRequest {
-  std::variant<AccountRequest, AccountSummaryRequest, MarketsRequest> request;
-  TUVALO_FIELDS(request)
+  std::variant<AccountRequest, AccountSummaryRequest> request;
+  std::optional<Height> min_proof_height{};  // Without it no heartbeat serves.
+  TUVALO_FIELDS(request, min_proof_height)
 };
 
-// For the snapshot of a recent DigestReply. The reply is an AccountReply, or without `account` a MarketsReply.
+// For the snapshot of a recent DigestReply. The reply is an AccountReply.
 struct SnapshotRequest {
   uint64_t request_id = 0;
-  std::optional<AccountId> account;
+  AccountId account{};
   Hash digest{};
   TUVALO_FIELDS(request_id, account, digest)
+};
+
+// The validator pushes ProvenMarkets at once, and after each change.
+struct MarketsSubscription {
+  TUVALO_FIELDS()
 };
 
 // For the validator's newest certificates.
@@ -150,7 +163,7 @@ struct Certificates {
 
 using TraderMessage = std::variant<Hello, LoginRequest, Submit, StatusRequest, UpdatesRequest, DropRequest,
                                    AccountRequest, MarketsRequest, AccountSummaryRequest, PromiseRequest, Subscribe,
-                                   DigestRequest, SnapshotRequest, CertificatesRequest, Certificates>;
+                                   DigestRequest, SnapshotRequest, CertificatesRequest, Certificates, MarketsSubscription>;
 
 // From the validator.
 
@@ -246,6 +259,15 @@ struct ProvenUpdates {
   TUVALO_FIELDS(certificate, indexes, updates, proof)
 };
 
+// Heartbeats of one block, with their proof. A validator pushes the scheduled ones after the block's updates.
+struct ProvenHeartbeats {
+  ResultCertificate certificate;  // Threshold::one_honest or more.
+  std::vector<uint32_t> indexes;  // Ascending.
+  std::vector<Heartbeat> heartbeats;
+  crypto::MerkleMultiProof proof;  // To StateRoots::heartbeat_root.
+  TUVALO_FIELDS(certificate, indexes, heartbeats, proof)
+};
+
 TUVALO_NAMED_ENUM(ReadFailure, not_authorized, unavailable, unknown_account, over_quota)
 
 // The account's first updates above the requested height, ascending, one per block. A trader asks again for more.
@@ -276,16 +298,16 @@ struct DropReply {
   TUVALO_FIELDS(request_id, statement, signature)
 };
 
-// The two snapshots below are one validator's word: no proof covers them.
-
 struct AccountSnapshot {
   Height height;
   AccountView view;
-  // The first and last id of each run of client order ids that the chain remembers, ascending. Empty in a summary.
+  // The first and last id of each run of client order ids that the chain remembers, ascending. A read returns them
+  // only with AccountDetail::with_used_ids.
   std::vector<std::pair<ClientOrderId, ClientOrderId>> used_id_runs{};
   TUVALO_FIELDS(height, view, used_id_runs)
 };
 
+// One validator's word: no proof covers it.
 struct AccountReply {
   uint64_t request_id = 0;
   std::variant<AccountSnapshot, ReadFailure> result;
@@ -298,19 +320,33 @@ struct MarketsSnapshot {
   TUVALO_FIELDS(height, markets)
 };
 
-struct MarketsReply {
-  uint64_t request_id = 0;
-  std::variant<MarketsSnapshot, ReadFailure> result;
-  TUVALO_FIELDS(request_id, result)
+struct ProvenAccount {
+  ProvenHeartbeats proof;  // Of one heartbeat.
+  AccountView view;
+  TUVALO_FIELDS(proof, view)
 };
 
-using Snapshot = std::variant<AccountSnapshot, MarketsSnapshot>;
+struct ProofReply {
+  uint64_t request_id = 0;
+  ProvenAccount account;
+  TUVALO_FIELDS(request_id, account)
+};
 
-inline Height get_snapshot_height(const Snapshot& snapshot) {
-  return std::visit([](const auto& alternative) { return alternative.height; }, snapshot);
-}
+// The markets under StateRoots::markets_hash, by MarketId.
+struct ProvenMarkets {
+  ResultCertificate certificate;             // Threshold::one_honest or more.
+  std::vector<MarketParameters> parameters;  // In a push, empty if they are those of the connection's previous push.
+  std::vector<MarketStatus> statuses;
+  TUVALO_FIELDS(certificate, parameters, statuses)
+};
 
-// `encoding` is that of an AccountSnapshot or a MarketsSnapshot.
+struct MarketsReply {
+  uint64_t request_id = 0;
+  std::optional<ProvenMarkets> markets;  // Absent until the validator has certified a block of protocol version 4.
+  TUVALO_FIELDS(request_id, markets)
+};
+
+// `encoding` is that of an AccountSnapshot.
 inline Hash compute_snapshot_digest(ByteView encoding) {
   return crypto::compute_tagged_hash("tuvalo/read-snapshot", encoding);
 }
@@ -324,6 +360,6 @@ struct DigestReply {
 
 using ValidatorMessage = std::variant<Disconnect, GenesisReply, EpochProofs, Status, LoginReply, Preconfirmation,
                                       Refusals, ProvenUpdates, UpdatesReply, DropReply, AccountReply, MarketsReply,
-                                      LeaderSchedule, PromiseDeclined, OpenRound, DigestReply, Certificates>;
+                                      LeaderSchedule, PromiseDeclined, OpenRound, DigestReply, Certificates, ProvenHeartbeats, ProofReply, ProvenMarkets>;
 
 }  // namespace tuvalo::protocol

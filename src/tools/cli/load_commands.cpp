@@ -46,8 +46,6 @@ void add_workload_options(Command& command, load::Options& options) {
   command.add_option("--max-client-rate", options.max_client_rate,
                      "A generated trader gets one client per this many orders per second; 0 for one only");
   command.add_option("--send-interval-us", options.send_interval_us, "Orders due within this time share a packet");
-  command.add_option("--independent-probes", options.has_independent_probes,
-                     "Each light client sends its own status requests, as in a process of its own");
   command.add_option("--connection-threads", options.connection_thread_count, "By default sized to the rate");
   command.add_option("--signing-threads", options.signing_thread_count,
                      "By default none, or with --max-bundle-size 1 one per core, at most 16");

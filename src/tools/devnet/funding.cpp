@@ -155,8 +155,7 @@ Result<> open_accounts(const Devnet& devnet, Feeder& feeder, uint32_t first_inde
   // A group takes longer to admit than one order, which must not look like a failed validator.
   const client::ClientOptions options{.verifier = TUVALO_TRY(client::ChainVerifier::create(devnet.genesis)),
                                       .timeouts = {.probe = 2s, .confirmation = 2s, .connect = 2s},
-                                      .signing_pool = &pool,
-                                      .update_check_interval = std::nullopt};
+                                      .signing_pool = &pool};
   Registrar registrar(runtime.create_loop("registrar", net::Priority::normal), keys);
   Result<> result = registrar.start(options, runtime.get_clock());
   if (result) result = registrar.wait_until_registered(progress);

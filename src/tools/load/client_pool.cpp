@@ -34,7 +34,6 @@ Result<> ClientPool::connect(const devnet::Devnet& devnet, std::span<const uint6
   // Clients of similar load get different validators, and each shard starts at another validator.
   size_t next_validator = options_.shard_index * validator_count / options_.shard_count;
   std::map<uint32_t, protocol::ValidatorIndex> validators_by_trader;
-  const auto shared_activity = options_.has_independent_probes ? nullptr : std::make_shared<client::SharedActivity>();
   for (const PlannedClient& planned : plan_clients(options_, action_counts, senders_.size())) {
     Sender& sender = *senders_[planned.thread_index];
     // A trader's clients use one validator, so its lane is as hot as with one client.
@@ -58,11 +57,7 @@ Result<> ClientPool::connect(const devnet::Devnet& devnet, std::span<const uint6
     client::ClientOptions options{.verifier = context_.verifier, .preferred_validator = entry->second};
     options.max_bundle_size = options_.max_bundle_size;
     options.promise_path = planned.is_light ? client::PromisePath::light : client::PromisePath::direct;
-    if (planned.is_light) {
-      options.shared_activity = shared_activity;
-      // The check would multiply the planned number of connections.
-      options.update_check_interval.reset();
-    } else {
+    if (!planned.is_light) {
       // A verifier caches checked signatures, which clients in separate processes could not share.
       options.verifier = TUVALO_TRY(client::ChainVerifier::create(devnet.genesis));
     }

@@ -55,9 +55,6 @@ struct Options {
   // A connection's orders that are due within this time share a packet. The wait counts toward their latency, and shows
   // as send lag.
   uint32_t send_interval_us = 250;
-  // Each light client sends its own status requests, as it would in a process of its own. Off by default, because with
-  // thousands of connections those are most of a load host's packets. See journal/decisions/many-connections.md.
-  bool has_independent_probes = false;
   // How long to wait for outcomes after the last send. Orders without one by then are unresolved.
   Duration drain_timeout = 15s;
   // Polled during the run. Once it returns true, sending ends and the run reports what it has.

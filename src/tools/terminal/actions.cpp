@@ -37,7 +37,7 @@ client::OrderProgress include_block_events(const Session& session, client::Order
 Result<Report> describe_unmatched_cancel(Session& session, const CancelOrder& cancel,
                                          const client::OrderProgress& progress) {
   const ClientOrderId id = cancel.client_order_id;
-  const Result<AccountSnapshot> snapshot = session.read_account();
+  const Result<AccountSnapshot> snapshot = session.read_account(protocol::AccountDetail::with_used_ids);
   if (!snapshot) {
     session.mark_outcome_unknown();
     return make_error("order {} was not open at height {}, and the cancel may have blocked its id: {}", id,

@@ -93,8 +93,8 @@ Result<protocol::AccountSnapshot> Session::require_markets(protocol::AccountSnap
   return snapshot;
 }
 
-Result<protocol::AccountSnapshot> Session::read_account() {
-  return require_markets(TUVALO_TRY(trader_->read_account()));
+Result<protocol::AccountSnapshot> Session::read_account(protocol::AccountDetail detail) {
+  return require_markets(TUVALO_TRY(trader_->read_account(detail)));
 }
 
 Result<protocol::AccountSnapshot> Session::read_account_summary() {

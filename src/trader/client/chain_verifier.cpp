@@ -112,6 +112,36 @@ Result<> ChainVerifier::verify_updates(const protocol::ProvenUpdates& updates) {
   return {};
 }
 
+Result<> ChainVerifier::verify_heartbeats(const protocol::ProvenHeartbeats& proven) {
+  TUVALO_TRY(verify_certificate(proven.certificate));
+  std::vector<Hash> leaves(proven.heartbeats.size());
+  std::ranges::transform(proven.heartbeats, leaves.begin(), protocol::compute_hash<protocol::Heartbeat>);
+  const protocol::ResultHeader& header = proven.certificate.header;
+  if (!header.state_roots ||
+      crypto::compute_root_from_multi_proof(proven.indexes, leaves, proven.proof) != header.state_roots->heartbeat_root)
+    return make_error("heartbeats are not under the result of height {}", header.height);
+  return {};
+}
+
+Result<> ChainVerifier::verify_account(const protocol::ProvenAccount& proven) {
+  TUVALO_TRY(verify_heartbeats(proven.proof));
+  if (proven.proof.heartbeats.size() != 1 ||
+      proven.proof.heartbeats[0].view_hash != protocol::compute_view_hash(encode(proven.view)))
+    return make_error("an account does not match its heartbeat of height {}", proven.proof.certificate.header.height);
+  return {};
+}
+
+Result<protocol::MarketsSnapshot> ChainVerifier::verify_markets(const protocol::ProvenMarkets& proven) {
+  TUVALO_TRY(verify_certificate(proven.certificate));
+  const protocol::ResultHeader& header = proven.certificate.header;
+  protocol::MarketsSnapshot snapshot{header.height};
+  for (size_t index = 0; index < std::min(proven.parameters.size(), proven.statuses.size()); ++index)
+    snapshot.markets.push_back({proven.parameters[index], proven.statuses[index]});
+  if (!header.state_roots || header.state_roots->markets_hash != protocol::compute_markets_hash(snapshot.markets))
+    return make_error("the markets do not match the result of height {}", header.height);
+  return snapshot;
+}
+
 Result<protocol::ValidatorIndex> ChainVerifier::verify_preconfirmation(const protocol::Preconfirmation& message) {
   const protocol::Promise& promise = message.promise.promise;
   if (!message.is_under_root()) return make_error("the promise of round {} does not cover its orders", promise.round);

@@ -33,6 +33,12 @@ class ChainVerifier {
   [[nodiscard]] Result<> verify_certificate(const protocol::ResultCertificate& certificate);
   // The updates lie under a certified result.
   [[nodiscard]] Result<> verify_updates(const protocol::ProvenUpdates& updates);
+  // The heartbeats do.
+  [[nodiscard]] Result<> verify_heartbeats(const protocol::ProvenHeartbeats& proven);
+  // The view is that of the one heartbeat, which does.
+  [[nodiscard]] Result<> verify_account(const protocol::ProvenAccount& proven);
+  // A certified result has their hash.
+  [[nodiscard]] Result<protocol::MarketsSnapshot> verify_markets(const protocol::ProvenMarkets& proven);
   // The orders lie in a batch that the round's leader promised. Returns that leader.
   [[nodiscard]] Result<protocol::ValidatorIndex> verify_preconfirmation(const protocol::Preconfirmation& message);
 

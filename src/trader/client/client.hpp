@@ -82,16 +82,25 @@ class Client {
   // validators have shown that the chain is halted. The state is then `stalled`. It has no timeout.
   virtual void synchronize(std::function<void()> on_synchronized) = 0;
 
-  // More than a third of stake has given each answer. The height is no lower than the client's when the call was made,
-  // than that of an earlier read, or than any AccountOptions::resume_after. In a stall it can be lower, but not below
-  // the account's latest update or an earlier read of the same subject. A read fails after 5 s unless a reply is
-  // arriving.
-  virtual void read_account(const protocol::AccountId& account,
+  // One validator proves the account's newest heartbeat, which is of its latest update or later, and values it at marks
+  // of the last 0.9 s. Where no heartbeat serves, more than a third of stake has given the answer. The height is no
+  // lower than the latest update that the client knows, an earlier read of the account, or any
+  // AccountOptions::resume_after. Outside a stall it is also no lower than the client's at add_account() and at the end
+  // of synchronize(), for which a read may wait 1 s. A read fails after 5 s unless a reply is arriving.
+  virtual void read_account(const protocol::AccountId& account, protocol::AccountDetail detail,
                             std::function<void(Result<protocol::AccountSnapshot>)> on_read) = 0;
-  // The same without AccountView::open_orders: use it for balances and positions.
-  virtual void read_account_summary(const protocol::AccountId& account,
-                                    std::function<void(Result<protocol::AccountSnapshot>)> on_read) = 0;
+  void read_account(const protocol::AccountId& account, std::function<void(Result<protocol::AccountSnapshot>)> on_read) {
+    read_account(account, protocol::AccountDetail::with_open_orders, std::move(on_read));
+  }
+  // Without AccountView::open_orders: use it for balances and positions.
+  void read_account_summary(const protocol::AccountId& account,
+                            std::function<void(Result<protocol::AccountSnapshot>)> on_read) {
+    read_account(account, protocol::AccountDetail::summary, std::move(on_read));
+  }
+  // One validator proves them. The height is no lower than an earlier read's, nor outside a stall than the client's.
   virtual void read_markets(std::function<void(Result<protocol::MarketsSnapshot>)> on_read) = 0;
+  // Starts the calls of Listener::on_markets().
+  virtual void subscribe_to_markets() = 0;
 
   virtual ClientStatus get_status() const = 0;
   // Whether orders go straight to the leaders, with every account logged in at each validator that can be reached.

@@ -53,7 +53,7 @@ TEST_F(ClientTest, KeepsTheOrderWhenSignaturesFinishOutOfOrderAndLate) {
 
 TEST(LightClient, ASteadyFlowSharesMessagesAndALoneOrderDoesNotWait) {
   ScriptedChain chain;
-  TestClient trader(chain, 1, nullptr, nullptr, PromisePath::light);
+  TestClient trader(chain, 1, nullptr, PromisePath::light);
   const AccountId account = trader.add_account({make_test_key(0)});
   trader.submit(account);
   chain.loop.run_for(1us);
@@ -163,10 +163,7 @@ TEST(DistantClient, StaysWithItsValidator) {
   EXPECT_THAT(trader.errors, IsEmpty());
 }
 
-TEST(ClientWithoutUpdateChecks, SendsLittleWhileIdleAndStillKnowsTheHeight) {
-  ScriptedChain chain{7};
-  TestClient trader(chain, 1, nullptr, nullptr, PromisePath::automatic, std::nullopt);
-  trader.add_account({make_test_key(0)});
+TEST_F(ClientTest, SendsLittleWhileIdleAndStillKnowsTheHeight) {
   const size_t frame_count = chain.loop.frame_count;
   for (int step = 0; step < 100; ++step) {
     chain.loop.run_for(97ms);
@@ -178,7 +175,8 @@ TEST(ClientWithoutUpdateChecks, SendsLittleWhileIdleAndStillKnowsTheHeight) {
   EXPECT_LE(chain.loop.frame_count - frame_count, 20);
 }
 
-TEST_F(ClientTest, AnIdleClientsUpdateChecksAskOnlyAThirdOfStake) {
+TEST_F(ClientTest, UpdateChecksForAnAccountWithoutHeartbeatsAskOnlyAThirdOfStake) {
+  chain.has_heartbeats = false;
   chain.loop.run_for(2500ms);
   const size_t frame_count = chain.loop.frame_count;
   chain.loop.run_for(10s);
@@ -455,13 +453,14 @@ TEST_F(ClientTest, TradeKeyWorksUntilItIsRevoked) {
 }
 
 TEST_F(ClientTest, ReadsMoveWithTheClientAndFailWithoutAValidator) {
+  chain.has_heartbeats = false;
   std::optional<Result<protocol::AccountSnapshot>> snapshot;
   std::optional<Result<protocol::MarketsSnapshot>> markets;
   chain.loop.silent_ports.insert(ScriptedChain::get_port(0));
   trader.client->read_account(account, [&](const auto& result) { snapshot = result; });
   ASSERT_TRUE(chain.loop.run_until([&] { return snapshot.has_value(); }));
   EXPECT_EQ(snapshot->value().view.balance, protocol::Money(7));
-  EXPECT_EQ(chain.last_account_detail, protocol::AccountDetail::with_open_orders);
+  EXPECT_EQ(chain.last_account_detail, protocol::AccountDetail::with_used_ids);
   trader.client->read_account_summary(account, [](const auto&) {});
   EXPECT_TRUE(chain.loop.run_until([&] { return chain.last_account_detail == protocol::AccountDetail::summary; }));
 
@@ -472,6 +471,7 @@ TEST_F(ClientTest, ReadsMoveWithTheClientAndFailWithoutAValidator) {
 }
 
 TEST_F(ClientTest, ReadPastTheQuotaIsRepeatedAndThenFailsWithThatReason) {
+  chain.has_heartbeats = false;
   std::optional<Result<protocol::AccountSnapshot>> snapshot;
   for (const bool does_refusal_end : {true, false}) {
     snapshot.reset();

@@ -24,22 +24,19 @@ struct TestClient final : Listener {
   std::vector<protocol::Height> update_heights, missed_heights;
   std::vector<bool> logins;
   std::vector<ClientStatus> statuses;
+  std::vector<protocol::MarketsSnapshot> pushed_markets;
   std::vector<std::string> errors;
   PreconfirmedPtr last_preconfirmed, last_sequenced;
 
   // Connects to validator 0, knowing only the chain id and that address.
   explicit TestClient(ScriptedChain& test_chain, uint64_t seed = 1, WorkerPool* signing_pool = nullptr,
-                      std::shared_ptr<SharedActivity> shared_activity = nullptr,
-                      PromisePath promise_path = PromisePath::automatic,
-                      std::optional<Duration> update_check_interval = ClientOptions().update_check_interval)
+                      PromisePath promise_path = PromisePath::automatic)
       : chain(test_chain), random(seed) {
     const ClientOptions options{.verifier = std::make_shared<ChainVerifier>(chain.chain_id),
                                 .seeds = {{"127.0.0.1", ScriptedChain::get_port(0)}},
                                 .preferred_validator = 0,
                                 .signing_pool = signing_pool,
-                                .shared_activity = std::move(shared_activity),
-                                .promise_path = promise_path,
-                                .update_check_interval = update_check_interval};
+                                .promise_path = promise_path};
     client = start_client(options, {chain.loop, chain.loop, random, *this}).value();
   }
 
@@ -92,6 +89,7 @@ struct TestClient final : Listener {
   void on_login(const protocol::AccountId& /*account*/, bool is_authorized) override {
     logins.push_back(is_authorized);
   }
+  void on_markets(const protocol::MarketsSnapshot& snapshot) override { pushed_markets.push_back(snapshot); }
   void on_status(const ClientStatus& status) override { statuses.push_back(status); }
   void on_connection_error(const Error& error) override { errors.push_back(error.message); }
 };

@@ -1,5 +1,4 @@
-// The last confirmed answer about each account and the markets, for a halt in which too little stake can confirm
-// another.
+// The last answer about each account, for a halt in which no heartbeat serves and too little stake can confirm another.
 #pragma once
 
 #include <map>
@@ -10,21 +9,19 @@ namespace tuvalo::client {
 
 class ConfirmedSnapshots {
  public:
-  // Empty for the markets.
-  using Subject = std::optional<protocol::AccountId>;
-
-  void add_snapshot(const Subject& subject, protocol::AccountDetail detail, const protocol::Snapshot& snapshot);
-  // Nothing if it is below `update_height`, or if it holds prices and is below `price_height`.
-  std::optional<protocol::Snapshot> find_snapshot(const Subject& subject, protocol::AccountDetail detail,
-                                                  protocol::Height update_height, protocol::Height price_height) const;
+  void add_snapshot(const protocol::AccountId& account, protocol::AccountDetail detail,
+                    const protocol::AccountSnapshot& snapshot);
+  // It has `detail` or more. Null if it is below `update_height`, or if it holds prices and is below `price_height`.
+  const protocol::AccountSnapshot* find_snapshot(const protocol::AccountId& account, protocol::AccountDetail detail,
+                                                 protocol::Height update_height, protocol::Height price_height) const;
 
  private:
   struct Entry {
     protocol::AccountDetail detail = protocol::AccountDetail::summary;
-    protocol::Snapshot snapshot;
+    protocol::AccountSnapshot snapshot;
   };
 
-  std::map<Subject, Entry> entries_;
+  std::map<protocol::AccountId, Entry> entries_;
 };
 
 }  // namespace tuvalo::client

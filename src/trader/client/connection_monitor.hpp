@@ -38,10 +38,6 @@ class ConnectionMonitor {
   // These three require a connection.
   MonitorAction poll(const Demand& demand, Instant now);
   Instant get_next_deadline(const Demand& demand) const;
-  // Whether the latest probe, or else the connection, dates from after `time` and was answered.
-  bool has_replied_since(Instant time) const {
-    return !is_probe_unanswered_ && std::max(probe_time_, connect_time_) > time;
-  }
 
   Instant get_frame_time() const { return frame_time_; }
   // The latest time at which no validator had answered a probe.

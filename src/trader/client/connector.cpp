@@ -40,7 +40,7 @@ std::vector<protocol::ValidatorInfo> Connector::get_ranked_validators() {
 Instant Connector::get_next_deadline(bool is_urgent) const {
   if (primary_) return Instant::max();
   // Up to a third of the targets may be silent, and may come first.
-  if (!has_connected_ && !is_urgent && !context_.options.shared_activity && !attempts_.empty()) {
+  if (!has_connected_ && !is_urgent && !attempts_.empty()) {
     const protocol::CommitteePtr committee = context_.get_verifier().get_latest_committee();
     const size_t target_count = context_.options.seeds.size() + (committee ? committee->get_validators().size() : 0);
     if (attempts_.size() >= target_count) return Instant::max();

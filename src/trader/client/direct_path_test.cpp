@@ -209,7 +209,7 @@ TEST_F(DirectPathTest, AMoveWorksAroundAnEpochChange) {
 
 TEST(IdleDirectClient, ReportsNoStallWhenEpochsChange) {
   ScriptedChain chain;
-  TestClient trader(chain, 1, nullptr, nullptr, PromisePath::direct);
+  TestClient trader(chain, 1, nullptr, PromisePath::direct);
   trader.add_account({make_test_key(0)});
   for (int epoch_count = 0; epoch_count < 20; ++epoch_count) {
     chain.is_epoch_ending = true;

@@ -91,6 +91,9 @@ class Listener {
   // behind nor stalled. A refused login is retried.
   virtual void on_login(const protocol::AccountId& /*account*/, bool /*is_authorized*/) {}
 
+  // After Client::subscribe_to_markets(): the markets, and each change of a mark, a funding rate or a parameter, up to
+  // 10 times a second. Heights ascend.
+  virtual void on_markets(const protocol::MarketsSnapshot& /*snapshot*/) {}
   // Each new highest result. An idle client skips heights.
   virtual void on_result(const protocol::Hashed<protocol::ResultHeader>& /*header*/) {}
   // When the state or the validator changes, and every second while stalled.

@@ -1,4 +1,5 @@
-// The client's own validator, number 0, lies about the account or withholds its updates.
+// The client's own validator, number 0, lies about the account or withholds its updates. The account has no
+// heartbeats, so only votes can show it.
 #include <gtest/gtest-spi.h>
 
 #include "client/client_testing.hpp"
@@ -23,6 +24,8 @@ struct FaultyValidatorTest : testing::TestWithParam<size_t> {
   const size_t max_faulty_count = (GetParam() - 1) / 3;
   TestClient trader{chain};
   const protocol::AccountId account = trader.add_account({make_test_key(0)});
+
+  FaultyValidatorTest() { chain.has_heartbeats = false; }
 
   Result<AccountSnapshot> read_account() {
     std::optional<Result<AccountSnapshot>> snapshot;
@@ -78,21 +81,13 @@ TEST_P(FaultyValidatorTest, OnlyMoreThanAThirdOfStakeCanCallTheAccountUnknown) {
   EXPECT_THAT(read_account().error().message, HasSubstr("unknown_account"));
 }
 
-TEST_P(FaultyValidatorTest, AForgedMarketIsOutvoted) {
-  intercept_messages<protocol::MarketsReply>(chain, max_faulty_count, [](protocol::MarketsReply& reply) {
-    std::get<protocol::MarketsSnapshot>(reply.result).markets.at(0).parameters.name = "FORGED";
-    return true;
-  });
-  EXPECT_EQ(read_markets().value().markets.at(0).parameters.name, "BTCUSDC");
-}
-
-TEST_P(FaultyValidatorTest, AForgedMarketThatComesLateIsOutvoted) {
+TEST_P(FaultyValidatorTest, AForgedMarketThatComesLateIsRejected) {
   ASSERT_TRUE(read_account());
   for (size_t index = 1; index < GetParam(); ++index) chain.loop.server_delays[ScriptedChain::get_port(index)] = 60ms;
   const Instant reply_time = chain.loop.get_now() + 970ms;
   intercept_messages<protocol::MarketsReply>(chain, 1, [&](protocol::MarketsReply& reply) {
-    std::get<protocol::MarketsSnapshot>(reply.result).markets.at(0).parameters.name = "FORGED";
-    if (chain.loop.get_now() < reply_time) reply.result = protocol::ReadFailure::over_quota;
+    reply.markets.value().parameters.at(0).name = "FORGED";
+    if (chain.loop.get_now() < reply_time) reply.markets.reset();
     return true;
   });
   chain.loop.post_after(960ms, [&] { chain.loop.server_delays[ScriptedChain::get_port(0)] = 45ms; });
@@ -101,23 +96,13 @@ TEST_P(FaultyValidatorTest, AForgedMarketThatComesLateIsOutvoted) {
 
 TEST_P(FaultyValidatorTest, LongMarketsAreTransferredOnce) {
   chain.markets.resize(120);
+  chain.make_block();
   size_t copy_count = 0;
   intercept_messages<protocol::MarketsReply>(chain, GetParam(),
                                              [&](const auto& /*reply*/) { return ++copy_count > 0; });
   EXPECT_EQ(read_markets().value().markets.size(), 120);
   chain.loop.run_for(500ms);
   EXPECT_EQ(copy_count, 1);
-}
-
-TEST_P(FaultyValidatorTest, AForgedPriceIsOutvoted) {
-  intercept_messages<protocol::MarketsReply>(chain, max_faulty_count, [](protocol::MarketsReply& reply) {
-    std::get<protocol::MarketsSnapshot>(reply.result).markets.at(0).status.oracle_price = protocol::Price(9);
-    return true;
-  });
-  for (const size_t market_count : {120, 1}) {
-    chain.markets.resize(market_count);
-    EXPECT_EQ(read_markets().value().markets.at(0).status.oracle_price, protocol::Price(0));
-  }
 }
 
 TEST_P(FaultyValidatorTest, ALargeAccountIsTransferredOnce) {
@@ -138,27 +123,27 @@ TEST_P(FaultyValidatorTest, ValidatorsThatWithholdTheCopyDelayOnlyOneRead) {
   EXPECT_LT(chain.loop.get_now() - start_time, 100ms);
 }
 
-TEST_P(FaultyValidatorTest, OneValidatorAloneGivesNeitherTheMarketsNorTheAccount) {
+TEST_P(FaultyValidatorTest, OneValidatorAloneDoesNotGiveTheAccount) {
   silence_last_validators(GetParam() - 1);
-  EXPECT_FALSE(read_markets());
   const Result<AccountSnapshot> snapshot = read_account();
   ASSERT_FALSE(snapshot);
   EXPECT_THAT(snapshot.error().message, HasSubstr("more than a third of stake did not confirm"));
 }
 
-TEST_P(FaultyValidatorTest, KnownIssueC37AFirstReadFailsInAHaltWithOneValidatorLeft) {
+TEST_P(FaultyValidatorTest, KnownIssueC37AFirstReadOfManyOrdersFailsInAHaltWithOneValidatorLeft) {
+  chain.has_heartbeats = true;
+  chain.open_order_count = protocol::max_heartbeat_order_count + 1;
+  make_update();
   silence_last_validators(GetParam() - 1);
   chain.is_halted = true;
   chain.loop.run_for(3s);
   const Result<AccountSnapshot> snapshot = read_account();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(snapshot) << "C37: the account cannot be read in the halt", "C37: ");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(snapshot) << "C37: the orders cannot be read in the halt", "C37: ");
 }
 
 TEST_P(FaultyValidatorTest, AHaltWithOneValidatorLeftGivesTheLastConfirmedState) {
   const Height account_height = read_account().value().height;
   chain.loop.run_for(3s);
-  const Height markets_height = read_markets().value().height;
-  chain.loop.run_for(500ms);
   silence_last_validators(GetParam() - 1);
   intercept_messages<AccountReply>(chain, 1, forge_balance);
   const auto run_until_stalled = [&] {
@@ -169,12 +154,10 @@ TEST_P(FaultyValidatorTest, AHaltWithOneValidatorLeftGivesTheLastConfirmedState)
   const AccountSnapshot snapshot = read_account().value();
   EXPECT_EQ(snapshot.height, account_height);
   EXPECT_EQ(snapshot.view.balance, Money(7));
-  EXPECT_EQ(read_markets().value().height, markets_height);
 
   for (size_t count = 0; count < protocol::max_expiry_blocks; ++count) make_update();
   run_until_stalled();
   EXPECT_FALSE(read_account());
-  EXPECT_FALSE(read_markets());
 }
 
 TEST_P(FaultyValidatorTest, AnAccountWhoseLastUpdateOnlyOneValidatorHasCertifiedIsReadInAHalt) {

@@ -113,6 +113,7 @@ TEST_F(ForgeryTest, DropOfASavedOrderSignedByAThirdOfStakeOrLess) {
 }
 
 TEST_F(ForgeryTest, DropStatementsWithInvalidSignatures) {
+  chain.has_heartbeats = false;
   intercept_messages<protocol::DropReply>(chain, 7, [](protocol::DropReply& reply) {
     reply.signature[0] ^= 1;
     return true;

@@ -27,6 +27,7 @@ class HeadTracker {
   bool is_halted() const { return is_halted_; }
   bool has_head() const { return height_.value > 0; }
   protocol::Height get_height() const { return height_; }
+  uint64_t get_time_ms() const { return time_ms_; }
   // An upper bound. A result's arrival does not date it, so this extrapolates the last age sample by block time.
   Duration get_age(Instant now) const;
   // Excludes the time that the result or status spent in transit.

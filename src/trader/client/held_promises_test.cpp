@@ -8,7 +8,7 @@ namespace {
 // Validator 1 leads the open round, and validator 2 the next.
 struct EarlyPromiseTest : testing::TestWithParam<PromisePath> {
   ScriptedChain chain{7};
-  TestClient trader{chain, 1, nullptr, nullptr, GetParam()};
+  TestClient trader{chain, 1, nullptr, GetParam()};
   protocol::AccountId account = trader.add_account({make_test_key(0)});
 
   void SetUp() override {

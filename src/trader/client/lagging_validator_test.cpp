@@ -119,6 +119,7 @@ TEST_F(LaggingValidatorTest, NoReadIsOlderThanTheResumedHeight) {
 }
 
 TEST_F(LaggingValidatorTest, NoReadIsOlderThanThePreviousOne) {
+  chain.has_heartbeats = false;
   TestClient trader(chain);
   trader.add_account({make_test_key(0)});
   chain.loop.run_for(500ms);
@@ -213,7 +214,7 @@ TEST_F(LaggingValidatorTest, AnOverstatedAgeDoesNotExtendAnExpiry) {
 }
 
 TEST_F(LaggingValidatorTest, AMoveWithoutANewBlockDoesNotEndAStall) {
-  TestClient trader(chain, 1, nullptr, nullptr, PromisePath::direct);
+  TestClient trader(chain, 1, nullptr, PromisePath::direct);
   trader.add_account({make_test_key(0)});
   chain.loop.run_for(1500ms);
   for (const size_t index : {0, 1, 2, 3}) chain.loop.silent_ports.insert(ScriptedChain::get_port(index));

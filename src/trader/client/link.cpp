@@ -141,6 +141,8 @@ void Link::record_progress(const protocol::ValidatorMessage& message) {
   };
   if (const auto* updates = std::get_if<protocol::ProvenUpdates>(&message)) {
     advance_height(updates->certificate.header.height);
+  } else if (const auto* heartbeats = std::get_if<protocol::ProvenHeartbeats>(&message)) {
+    advance_height(heartbeats->certificate.header.height);
   } else if (const auto* reply = std::get_if<protocol::LoginReply>(&message)) {
     for (const protocol::LoginResult& result : reply->results) advance_height(result.update_height_bound);
   } else if (const auto* status = std::get_if<protocol::Status>(&message)) {
@@ -246,6 +248,10 @@ void Link::subscribe_to_updates() {
 void Link::set_schedule_subscription(bool is_subscribed) {
   if (std::exchange(has_schedule_subscription_, is_subscribed) == is_subscribed) return;
   send(protocol::Subscribe{.has_leader_schedule = is_subscribed});
+}
+
+void Link::subscribe_to_markets() {
+  if (!std::exchange(has_markets_subscription_, true)) send(protocol::MarketsSubscription{});
 }
 
 void Link::forget_login(AccountIndex account) {

@@ -70,6 +70,8 @@ class Link : public std::enable_shared_from_this<Link> {
   // Makes a link that was opened without updates get them. Its accounts must log in again, to learn what they missed.
   void subscribe_to_updates();
   void set_schedule_subscription(bool is_subscribed);
+  // Does nothing the second time.
+  void subscribe_to_markets();
 
  private:
   struct PendingStatusRequest {
@@ -114,6 +116,7 @@ class Link : public std::enable_shared_from_this<Link> {
   std::optional<protocol::AccountId> awaited_login_;
   std::optional<protocol::Signature> connection_signature_;
   bool has_schedule_subscription_ = false;
+  bool has_markets_subscription_ = false;
 };
 
 }  // namespace tuvalo::client

@@ -3,10 +3,10 @@
 
 #include "client/chain_verifier.hpp"
 #include "client/events.hpp"
-#include "client/validator_activity.hpp"
 #include "net/address.hpp"
 #include "protocol/limits.hpp"
 #include "util/task_runner.hpp"
+#include "util/time.hpp"
 
 namespace tuvalo::client {
 
@@ -46,15 +46,7 @@ struct ClientOptions {
   size_t max_bundle_size = crypto::max_bundle_slot_count;
   // If set, bundles and logins are signed there instead of on the loop. It must outlive the client.
   WorkerPool* signing_pool = nullptr;
-  // For a process with many clients per validator: it removes most status requests. Null by default, because a client
-  // then notices the failure of its own connection alone only after up to 10 s. See
-  // journal/decisions/many-connections.md.
-  std::shared_ptr<SharedActivity> shared_activity{};
   PromisePath promise_path = PromisePath::automatic;
-  // How often more than a third of stake is asked whether the client's validator withholds an update. Without a value a
-  // light client that does not read needs one connection only, and notices that at the account's next update or expired
-  // order.
-  std::optional<Duration> update_check_interval = 2s;
   // Replies that keep arriving prolong a read up to this.
   Duration max_read_duration = 300s;
   // The chain then accepts an unknown client order id from 2^62 to 2^63 - 1 even if it may have forgotten that id. Set

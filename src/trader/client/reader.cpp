@@ -30,6 +30,11 @@ protocol::Height compute_min_price_height(protocol::Height height) {
   return height - std::min(height.value, protocol::max_expiry_blocks);
 }
 
+std::string_view describe_failure(bool has_votes, bool has_primary) {
+  if (has_votes) return "validators with more than a third of stake did not confirm";
+  return has_primary ? "no validator proved" : "no validator answered";
+}
+
 }  // namespace
 
 void Reader::read_account(const protocol::AccountId& account, protocol::AccountDetail detail,
@@ -86,11 +91,11 @@ protocol::Height Reader::get_min_height(const Read& read) const {
 }
 
 // Without any vote, or with one above its head, the client itself may be cut off from a live chain.
-std::optional<protocol::Snapshot> Reader::find_earlier_snapshot(const Read& read) const {
-  if (read.votes.empty() || read.fetch || !has_waited_in_stall(read, earlier_snapshot_delay)) return std::nullopt;
+const protocol::AccountSnapshot* Reader::find_earlier_snapshot(const Read& read) const {
+  if (read.votes.empty() || read.fetch || !has_waited_in_stall(read, earlier_snapshot_delay)) return nullptr;
   const std::optional<protocol::Height> update_height = find_update_height(read);
-  if (!update_height || read.max_reply_height > context_.head.get_height()) return std::nullopt;
-  return confirmed_snapshots_.find_snapshot(read.account, read.detail, *update_height,
+  if (!update_height || read.max_reply_height > context_.head.get_height()) return nullptr;
+  return confirmed_snapshots_.find_snapshot(*read.account, read.detail, *update_height,
                                             compute_min_price_height(read.min_height));
 }
 
@@ -113,7 +118,10 @@ void Reader::poll(Duration reply_timeout) {
   const Link* primary = connector_.get_primary();
   // In a stall the client tries one validator after another, and can be without a primary for long.
   if (primary == nullptr && !context_.head.is_stalled(now, context_.options.timeouts.stall)) return;
-  if (primary != nullptr) round_trip_ = primary->get_round_trip();
+  if (primary != nullptr) {
+    round_trip_ = primary->get_round_trip();
+    if (std::exchange(primary_, primary->get_validator()) != primary->get_validator()) last_confirmers_.clear();
+  }
   // On a slow link, one copy delays all the others.
   const bool is_link_busy = is_receiving_copy();
   size_t count = 0;
@@ -123,8 +131,8 @@ void Reader::poll(Duration reply_timeout) {
     if (read.account && !context_.find_account_index(*read.account)) {
       fail(request_id,
            {fmt::format("account {} was not added to this client", crypto::format_account_id(*read.account))});
-    } else if (std::optional<protocol::Snapshot> snapshot = find_earlier_snapshot(read)) {
-      finish_read(request_id, std::move(*snapshot));
+    } else if (const protocol::AccountSnapshot* snapshot = find_earlier_snapshot(read)) {
+      finish_read(request_id, *snapshot);
     } else if (!read.fetch) {
       poll_rounds(request_id, read, reply_timeout);
     }
@@ -145,12 +153,18 @@ void Reader::poll_rounds(uint64_t request_id, Read& read, Duration reply_timeout
 
 bool Reader::has_round_ended(const Read& read) const {
   const Instant now = context_.get_now();
+  if (now < read.heartbeat_due_time) return false;
   if (read.round_number == 0 || now >= read.round_deadline) return true;
   const auto is_of_round = [&](const auto& entry) { return entry.second.round_number == read.round_number; };
   return now - read.round_start_time >= retry_delay && std::ranges::none_of(read.requests, is_of_round);
 }
 
-// The first round asks as little stake as can confirm, and later ones 2, 6, 14, ... more validators. Returns no request
+bool Reader::can_answer(const Read& read, const Validators& validators) const {
+  const bool expects_proof = !read.account || (read.min_proof_height && read.votes.empty());
+  return expects_proof ? !validators.empty() : has_honest_validator(validators);
+}
+
+// The first round asks as few validators as can answer, and later ones 2, 6, 14, ... more validators. Returns no request
 // while too few links are ready, because replies agree only if they are asked for together.
 std::map<ValidatorIndex, Reader::Request> Reader::choose_requests(const Read& read, Duration reply_timeout) {
   std::vector<protocol::ValidatorInfo> targets = links_.get_targets();
@@ -163,20 +177,29 @@ std::map<ValidatorIndex, Reader::Request> Reader::choose_requests(const Read& re
   Validators expected;
   for (const protocol::ValidatorInfo& target : targets) {
     if (read.requests.contains(target.index)) continue;
-    if (has_honest_validator(expected) && extra_count-- == 0) break;
+    if (can_answer(read, expected) && extra_count-- == 0) break;
     Link* link = links_.find_ready_link(target, reply_timeout);
     if (link != nullptr || (awaits_handshakes && !links_.is_unreachable(target.index))) expected.insert(target.index);
     if (link == nullptr) continue;
     ready.insert(target.index);
     requests[target.index] = {link->weak_from_this(), offsets_.get_offset(target.index), read.round_number + 1};
   }
-  const bool needs_any_vote = read.votes.empty() && has_waited_in_stall(read, lower_height_delay);
-  if (!has_honest_validator(ready) && !needs_any_vote) requests.clear();
+  // In a stall, any validator that has not voted may still have a proof, or show that the client is not cut off.
+  for (const auto& [digest, votes] : read.votes) {
+    if (!can_answer(read, ready))
+      std::erase_if(requests, [&](const auto& request) { return votes.validators.contains(request.first); });
+  }
+  if (!can_answer(read, ready) && !has_waited_in_stall(read, lower_height_delay)) requests.clear();
   return requests;
 }
 
 void Reader::start_round(Read& read, Duration reply_timeout) {
   const std::chrono::milliseconds block_interval(context_.get_verifier().get_genesis()->block_interval_ms);
+  if (read.round_number == 0 && read.account && read.detail != protocol::AccountDetail::with_used_ids) {
+    const Account& account = context_.accounts[*context_.find_account_index(*read.account)];
+    read.min_proof_height = std::max({account.update_height, account.read_height, context_.resumed_height});
+    read.head_time_ms = context_.head.get_time_ms();
+  }
   offsets_.adjust_offsets(std::exchange(read.samples, {}), block_interval);
   std::map<ValidatorIndex, Request> requests = choose_requests(read, reply_timeout);
   if (requests.empty()) return;
@@ -190,8 +213,8 @@ void Reader::start_round(Read& read, Duration reply_timeout) {
 }
 
 void Reader::send_request(Link& link, uint64_t request_id, const Read& read) const {
-  const auto send = [&](const auto& request) { link.send(protocol::DigestRequest{request}); };
-  if (!read.account) return send(protocol::MarketsRequest{request_id});
+  if (!read.account) return link.send(protocol::MarketsRequest{request_id});
+  const auto send = [&](const auto& request) { link.send(protocol::DigestRequest{request, read.min_proof_height}); };
   const AccountIndex account = *context_.find_account_index(*read.account);
   link.log_in({&account, 1});
   if (read.detail == protocol::AccountDetail::summary) {
@@ -209,9 +232,7 @@ Error Reader::make_timeout_error(const Read& read) const {
                     read_timeout / 1s)};
   }
   return {fmt::format("{} the read within {} s at height {} or above; the last verified height is {}, with age {} ms",
-                      read.votes.empty() && connector_.get_primary() == nullptr
-                          ? "no validator answered"
-                          : "validators with more than a third of stake did not confirm",
+                      describe_failure(!read.votes.empty(), connector_.get_primary() != nullptr),
                       (read.deadline - read.start_time) / 1s, read.min_height, context_.head.get_height(),
                       context_.head.get_age(context_.get_now()) / 1ms)};
 }
@@ -221,17 +242,20 @@ void Reader::fail(uint64_t request_id, const Error& error) {
   std::visit([&](const auto& on_read) { on_read(tl::unexpected(error)); }, node.mapped().on_read);
 }
 
-void Reader::finish_read(uint64_t request_id, protocol::Snapshot snapshot) {
+void Reader::finish_read(uint64_t request_id, protocol::AccountSnapshot snapshot) {
   const auto node = reads_.extract(request_id);
   const Read& read = node.mapped();
-  last_read_height_ = std::max(last_read_height_, protocol::get_snapshot_height(snapshot));
-  confirmed_snapshots_.add_snapshot(read.account, read.detail, snapshot);
-  std::visit([&]<class Snapshot>(Snapshot& answer) { std::get<Handler<Snapshot>>(read.on_read)(std::move(answer)); },
-             snapshot);
+  last_read_height_ = std::max(last_read_height_, snapshot.height);
+  protocol::Height& read_height = context_.accounts[*context_.find_account_index(*read.account)].read_height;
+  read_height = std::max(read_height, snapshot.height);
+  if (read.detail < protocol::AccountDetail::with_used_ids) snapshot.used_id_runs.clear();
+  if (read.detail < protocol::AccountDetail::with_open_orders) snapshot.view.open_orders.clear();
+  confirmed_snapshots_.add_snapshot(*read.account, read.detail, snapshot);
+  std::get<Handler<protocol::AccountSnapshot>>(read.on_read)(std::move(snapshot));
 }
 
 std::optional<Error> Reader::find_final_error(const Link& link, const Read& read, protocol::ReadFailure failure) const {
-  if (!read.account || !link.is_current(read.min_height)) return std::nullopt;
+  if (!link.is_current(read.min_height)) return std::nullopt;
   if (failure == protocol::ReadFailure::unknown_account) return Error{"unknown_account: the account is not registered"};
   // A read also fails between the end of a login and its renewal.
   const std::optional<AccountIndex> account = context_.find_account_index(*read.account);
@@ -271,41 +295,101 @@ void Reader::add_failure(Link& link, uint64_t request_id, protocol::ReadFailure 
     fail(request_id, *error);
 }
 
-template <class Snapshot>
-void Reader::add_reply(Link& link, uint64_t request_id, std::variant<Snapshot, protocol::ReadFailure>& result) {
-  if (!reads_.contains(request_id) || !link.get_validator()) return;
-  if (const auto* failure = std::get_if<protocol::ReadFailure>(&result)) return add_failure(link, request_id, *failure);
-  Read& read = reads_.at(request_id);
-  if (!std::holds_alternative<Handler<Snapshot>>(read.on_read)) return;
-  auto& snapshot = std::get<Snapshot>(result);
-  const protocol::Hash digest = protocol::compute_snapshot_digest(encode(snapshot));
-  if (accept_height(link, read, snapshot.height)) add_vote(read, digest, *link.get_validator());
-  const auto votes = read.votes.find(digest);
-  if (votes != read.votes.end() && has_honest_validator(votes->second.validators))
-    return finish_read(request_id, std::move(snapshot));
-  if (read.fetch) read.fetch->on_failure(link);
-  read.copies[*link.get_validator()] = {digest, std::move(snapshot)};
+Reader::Read* Reader::find_read(const Link& link, uint64_t request_id, bool is_of_account) {
+  const auto found = reads_.find(request_id);
+  if (found == reads_.end() || !link.get_validator()) return nullptr;
+  // A read without a round may name an account that was not added.
+  Read& read = found->second;
+  return read.round_number > 0 && read.account.has_value() == is_of_account ? &read : nullptr;
 }
 
-void Reader::on_reply(Link& link, const protocol::DigestReply& reply) {
-  if (!reads_.contains(reply.request_id) || !link.get_validator()) return;
-  Read& read = reads_.at(reply.request_id);
-  if (!accept_height(link, read, reply.height)) return;
-  auto& holders = read.votes[reply.digest].holders;
+Result<> Reader::on_reply(Link& link, protocol::AccountReply& reply) {
+  Read* read = find_read(link, reply.request_id, true);
+  if (read == nullptr) return {};
+  if (const auto* failure = std::get_if<protocol::ReadFailure>(&reply.result)) {
+    add_failure(link, reply.request_id, *failure);
+    return {};
+  }
+  auto& snapshot = std::get<protocol::AccountSnapshot>(reply.result);
+  const protocol::Hash digest = protocol::compute_snapshot_digest(encode(snapshot));
+  if (accept_height(link, *read, snapshot.height)) add_vote(*read, digest, *link.get_validator());
+  const auto votes = read->votes.find(digest);
+  if (votes != read->votes.end() && has_honest_validator(votes->second.validators)) {
+    finish_read(reply.request_id, std::move(snapshot));
+    return {};
+  }
+  if (read->fetch) read->fetch->on_failure(link);
+  read->copies[*link.get_validator()] = {digest, std::move(snapshot)};
+  return {};
+}
+
+Result<> Reader::on_reply(Link& link, const protocol::DigestReply& reply) {
+  Read* read = find_read(link, reply.request_id, true);
+  if (read == nullptr || !accept_height(link, *read, reply.height)) return {};
+  auto& holders = read->votes[reply.digest].holders;
   std::erase_if(holders, [&](const auto& holder) { return holder.lock().get() == &link; });
   holders.push_back(link.weak_from_this());
-  if (!add_vote(read, reply.digest, *link.get_validator())) return;
-  for (auto& [validator, copy] : read.copies) {
-    if (copy.first == reply.digest) return finish_read(reply.request_id, std::move(copy.second));
+  if (!add_vote(*read, reply.digest, *link.get_validator())) return {};
+  for (auto& [validator, copy] : read->copies) {
+    if (copy.first != reply.digest) continue;
+    finish_read(reply.request_id, std::move(copy.second));
+    return {};
   }
-  if (read.fetch) return;
-  read.fetch.emplace(protocol::SnapshotRequest{reply.request_id, read.account, reply.digest},
-                     std::exchange(holders, {}), slow_holders_);
-  read.fetch->poll(context_.get_now(), slow_holders_);
+  if (read->fetch) return {};
+  read->fetch.emplace(protocol::SnapshotRequest{reply.request_id, *read->account, reply.digest},
+                      std::exchange(holders, {}), slow_holders_);
+  read->fetch->poll(context_.get_now(), slow_holders_);
+  return {};
 }
 
-void Reader::on_reply(Link& link, protocol::AccountReply& reply) { add_reply(link, reply.request_id, reply.result); }
+Result<> Reader::on_reply(Link& link, protocol::ProofReply& reply) {
+  Read* read = find_read(link, reply.request_id, true);
+  const protocol::ResultHeader& header = reply.account.proof.certificate.header;
+  if (read == nullptr || read->requests.erase(*link.get_validator()) == 0 || !read->min_proof_height ||
+      !context_.get_verifier().find_committee(header.epoch))
+    return {};
+  TUVALO_TRY(context_.get_verifier().verify_account(reply.account));
+  const protocol::Heartbeat& heartbeat = reply.account.proof.heartbeats[0];
+  if (heartbeat.account != read->account || !protocol::is_detail_covered(heartbeat, read->detail) ||
+      header.height < *read->min_proof_height)
+    return make_error("the heartbeat of height {} does not match the read", header.height);
+  if (protocol::is_heartbeat_superseded(header.time_ms, read->head_time_ms)) {
+    // The validator is behind. In a halt all that answer may be, and then only their votes can end the read.
+    if (context_.head.is_stalled(context_.get_now(), context_.options.timeouts.stall) && read->round_number > 1)
+      read->min_proof_height.reset();
+    return {};
+  }
+  // An earlier heartbeat could hide an update that is never delivered, or that preceded Client::synchronize().
+  const Account& account = context_.accounts[*context_.find_account_index(heartbeat.account)];
+  if (header.height < std::max(account.stream->get_first_height(), context_.synchronized_height) &&
+      !has_waited_in_stall(*read, lower_height_delay)) {
+    if (read->heartbeat_due_time) return {};
+    const uint64_t due_time_ms = header.time_ms + protocol::heartbeat_period_ms;
+    const uint64_t wait_ms = due_time_ms - std::min(due_time_ms, context_.head.get_time_ms());
+    read->heartbeat_due_time = context_.get_now() + std::chrono::milliseconds(wait_ms) + hedge_delay;
+    read->round_number = 0;
+    read->requests.clear();
+    return {};
+  }
+  last_confirmers_ = {*link.get_validator()};
+  finish_read(reply.request_id, {header.height, std::move(reply.account.view)});
+  return {};
+}
 
-void Reader::on_reply(Link& link, protocol::MarketsReply& reply) { add_reply(link, reply.request_id, reply.result); }
+Result<> Reader::on_reply(Link& link, const protocol::MarketsReply& reply) {
+  Read* read = find_read(link, reply.request_id, false);
+  if (read == nullptr) return {};
+  if (!reply.markets || !context_.get_verifier().find_committee(reply.markets->certificate.header.epoch)) {
+    read->requests.erase(*link.get_validator());
+    return {};
+  }
+  protocol::MarketsSnapshot snapshot = TUVALO_TRY(context_.get_verifier().verify_markets(*reply.markets));
+  if (!accept_height(link, *read, snapshot.height)) return {};
+  last_confirmers_ = {*link.get_validator()};
+  last_read_height_ = std::max(last_read_height_, snapshot.height);
+  const auto node = reads_.extract(reply.request_id);
+  std::get<Handler<protocol::MarketsSnapshot>>(node.mapped().on_read)(std::move(snapshot));
+  return {};
+}
 
 }  // namespace tuvalo::client

@@ -1,7 +1,8 @@
-// A client's reads of an account or of the markets. No proof covers a reply, so a read asks several validators, in
-// rounds, until more than a third of stake has given the same answer at the same height. That height is not below what
-// the client has already seen, read or been resumed from. Validators answer with the digest of a long snapshot, of
-// which one copy is then fetched. See journal/bugs/k13-unproven-reads.md.
+// A client's reads of an account or of the markets. A read asks one validator for a proof, and more in later rounds.
+//
+// No heartbeat covers an unregistered account, used ids or a long list of orders. Such a read goes on until more than a
+// third of stake has given the same answer at the same height. Validators answer with the digest of a long snapshot, of
+// which one copy is then fetched. See journal/decisions/heartbeats.md.
 #pragma once
 
 #include "client/certificate_relay.hpp"
@@ -26,9 +27,11 @@ class Reader {
 
   void poll(Duration reply_timeout);
   Instant get_next_deadline() const { return is_busy() ? next_poll_time_ : Instant::max(); }
-  void on_reply(Link& link, protocol::AccountReply& reply);
-  void on_reply(Link& link, protocol::MarketsReply& reply);
-  void on_reply(Link& link, const protocol::DigestReply& reply);
+  // Each fails on a forged proof.
+  [[nodiscard]] Result<> on_reply(Link& link, protocol::AccountReply& reply);
+  [[nodiscard]] Result<> on_reply(Link& link, const protocol::DigestReply& reply);
+  [[nodiscard]] Result<> on_reply(Link& link, protocol::ProofReply& reply);
+  [[nodiscard]] Result<> on_reply(Link& link, const protocol::MarketsReply& reply);
 
  private:
   template <class Snapshot>
@@ -51,13 +54,17 @@ class Reader {
     std::optional<protocol::AccountId> account;
     std::variant<Handler<protocol::AccountSnapshot>, Handler<protocol::MarketsSnapshot>> on_read;
     protocol::AccountDetail detail = protocol::AccountDetail::summary;
-    protocol::Height min_height;
+    protocol::Height min_height;  // Of the markets, or of an answer by votes.
+    // What the first round found: a heartbeat must be at or above the height, and the newest as of the block time.
+    std::optional<protocol::Height> min_proof_height;
+    uint64_t head_time_ms = 0;
+    std::optional<Instant> heartbeat_due_time;  // Set once, if the read awaits the next heartbeat. No round starts sooner.
     protocol::Height max_reply_height;
     Instant start_time;
     Instant deadline;
     std::map<protocol::ValidatorIndex, Request> requests;  // The unanswered ones, of any round.
     std::map<protocol::Hash, Votes> votes;                 // By the digest of the answer.
-    std::map<protocol::ValidatorIndex, std::pair<protocol::Hash, protocol::Snapshot>> copies;  // The latest of each.
+    std::map<protocol::ValidatorIndex, std::pair<protocol::Hash, protocol::AccountSnapshot>> copies;  // The latest of each.
     std::optional<SnapshotFetch> fetch;  // No round starts while it is set.
 
     // The current round. The first has number 1.
@@ -68,21 +75,25 @@ class Reader {
   };
 
   void add(Read read);
+  // Null unless a reply on `link` can belong to such a read.
+  Read* find_read(const Link& link, uint64_t request_id, bool is_of_account);
   bool has_honest_validator(const Validators& validators) const;
   bool has_waited_in_stall(const Read& read, Duration delay) const;
   // The height of the latest update that the answer must include. Empty while that is in doubt.
   std::optional<protocol::Height> find_update_height(const Read& read) const;
   protocol::Height get_min_height(const Read& read) const;
-  std::optional<protocol::Snapshot> find_earlier_snapshot(const Read& read) const;
+  const protocol::AccountSnapshot* find_earlier_snapshot(const Read& read) const;
   bool is_receiving_copy() const;
   void poll_rounds(uint64_t request_id, Read& read, Duration reply_timeout);
   bool has_round_ended(const Read& read) const;
+  // Whether answers from `validators` can end the read.
+  bool can_answer(const Read& read, const Validators& validators) const;
   std::map<protocol::ValidatorIndex, Request> choose_requests(const Read& read, Duration reply_timeout);
   void start_round(Read& read, Duration reply_timeout);
   void send_request(Link& link, uint64_t request_id, const Read& read) const;
   Error make_timeout_error(const Read& read) const;
   void fail(uint64_t request_id, const Error& error);
-  void finish_read(uint64_t request_id, protocol::Snapshot snapshot);
+  void finish_read(uint64_t request_id, protocol::AccountSnapshot snapshot);
   // Nothing if the read must be repeated.
   std::optional<Error> find_final_error(const Link& link, const Read& read, protocol::ReadFailure failure) const;
   // Ends the request that a reply of `height` answers. Returns whether that reply counts as a vote.
@@ -90,8 +101,6 @@ class Reader {
   // Returns whether `digest` is confirmed.
   bool add_vote(Read& read, const protocol::Hash& digest, protocol::ValidatorIndex validator);
   void add_failure(Link& link, uint64_t request_id, protocol::ReadFailure failure);
-  template <class Snapshot>
-  void add_reply(Link& link, uint64_t request_id, std::variant<Snapshot, protocol::ReadFailure>& result);
 
   Context& context_;
   const Connector& connector_;
@@ -104,6 +113,7 @@ class Reader {
   std::map<uint64_t, Read> reads_;
   uint64_t last_request_id_ = 0;
   protocol::Height last_read_height_;
+  std::optional<protocol::ValidatorIndex> primary_;  // The latest.
   Duration round_trip_{};  // To the latest primary.
   Instant next_poll_time_;
   Instant quota_refusal_time_ = Instant::min();

@@ -19,6 +19,7 @@ constexpr Duration retention_search_timeout = 3s;
 constexpr Duration max_busy_duration = 300s;
 constexpr size_t full_page_block_count = 32;
 
+constexpr Duration update_check_interval = 2s;
 constexpr size_t max_drop_round_count = 16;
 // Periodic checks leave the other rounds to expired orders.
 constexpr size_t max_check_round_count = 4;
@@ -90,23 +91,30 @@ void Recovery::prove_drops(AccountIndex account) {
 void Recovery::on_certified_height(protocol::Height height) {
   // Validators sign no drop statement for epoch 0.
   if (context_.get_verifier().get_latest_committee()->get_epoch() == protocol::Epoch(0)) return;
-  const std::optional<Duration>& interval = context_.options.update_check_interval;
-  if (interval && next_check_time_ == Instant::max()) next_check_time_ = context_.get_now() + *interval;
+  if (next_check_time_ == Instant::max()) next_check_time_ = context_.get_now() + update_check_interval;
   certified_height_ = std::max(certified_height_, height);
 }
 
-// Nothing shows that the primary withholds an account's newest update, so other validators are asked for its height.
+void Recovery::restart_check_timer() {
+  if (next_check_time_ != Instant::max()) next_check_time_ = context_.get_now() + update_check_interval;
+}
+
+// Without heartbeats nothing shows that the primary withholds an account's newest update, so other validators are asked
+// for its height. A block's updates precede its heartbeats, hence the second period.
 void Recovery::queue_update_checks() {
   if (drop_rounds_.size() >= max_check_round_count) return;
   if (next_checked_account_ == 0) check_height_ = certified_height_;
   for (; next_checked_account_ < context_.accounts.size(); ++next_checked_account_) {
     if (drop_queue_.size() >= protocol::max_request_account_count) return;
     const Account& account = context_.accounts[next_checked_account_];
-    if (account.stream && account.is_authorized != false && !account.stream->has_proven_gap())
+    const std::optional<uint64_t>& time_ms = account.heartbeat_time_ms;
+    const bool is_covered = time_ms && !protocol::is_heartbeat_superseded(*time_ms + protocol::heartbeat_period_ms,
+                                                                          context_.head.get_time_ms());
+    if (!is_covered && account.stream && account.is_authorized != false && !account.stream->has_proven_gap())
       prove_drops(next_checked_account_);
   }
   next_checked_account_ = 0;
-  next_check_time_ = poll_time_ + *context_.options.update_check_interval;
+  next_check_time_ = poll_time_ + update_check_interval;
 }
 
 Instant Recovery::get_next_deadline() const {

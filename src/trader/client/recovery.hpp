@@ -1,5 +1,5 @@
 // What a client does not take on its validator's word: it fetches missed updates, from other validators if need be, and
-// gathers drop statements from more than a third of stake, for expired orders and periodically for withheld updates.
+// gathers drop statements from more than a third of stake, for expired orders and periodically for accounts without heartbeats.
 #pragma once
 
 #include "client/drop_tally.hpp"
@@ -36,6 +36,8 @@ class Recovery {
   void on_close(const Link& link);
   // Any validator has shown a certified result of `height`.
   void on_certified_height(protocol::Height height);
+  // A new primary needs a heartbeat period to cover every account.
+  void restart_check_timer();
 
  private:
   // For the oldest update that validators still hold, once a quorum lacks the first of a gap. The stream keeps the

@@ -8,7 +8,7 @@ using testing::IsEmpty;
 
 struct RecoveryTest : testing::Test {
   ScriptedChain chain{7};
-  TestClient broker{chain, 1, nullptr, nullptr, PromisePath::direct};
+  TestClient broker{chain, 1, nullptr, PromisePath::direct};
   std::vector<protocol::AccountId> accounts;
 
   void add_accounts(size_t account_count) {
@@ -98,7 +98,8 @@ TEST_F(RecoveryTest, ADropProofNeedsNoFurtherLogin) {
 
 TEST(LightRecovery, ProvesADropAlthoughTheOtherValidatorsAnswerAfterEveryTimeout) {
   ScriptedChain chain{4};
-  TestClient trader{chain, 1, nullptr, nullptr, PromisePath::light};
+  chain.has_heartbeats = false;
+  TestClient trader{chain, 1, nullptr, PromisePath::light};
   const protocol::AccountId account = trader.add_account({make_test_key(0)});
   for (const size_t index : {1, 2, 3}) chain.loop.server_delays[ScriptedChain::get_port(index)] = 4s;
   for (auto& validator : chain.validators) validator.ingress->set_grant({}, chain.get_height());
@@ -111,6 +112,7 @@ TEST(LightRecovery, ProvesADropAlthoughTheOtherValidatorsAnswerAfterEveryTimeout
 
 TEST(LightRecovery, ProvesADropPromptlyAfterAHaltInEpochZero) {
   ScriptedChain chain{4, {}, protocol::latest_protocol_version, false};
+  chain.has_heartbeats = false;
   chain.is_halted = true;
   TestClient trader{chain};
   const protocol::AccountId account = trader.client->add_account({make_test_key(0)}).value();
@@ -127,13 +129,14 @@ TEST(LightRecovery, ProvesADropPromptlyAfterAHaltInEpochZero) {
 }
 
 TEST_F(RecoveryTest, ACheckThatAwaitsDepartedValidatorsDoesNotDelayADrop) {
+  chain.has_heartbeats = false;
   add_accounts(1);
   // Two of seven cannot decide, but two of the next five can.
   chain.loop.filter_server_frame = [](uint16_t port, Bytes& frame) {
     return port < ScriptedChain::get_port(2) ||
            !std::holds_alternative<protocol::DropReply>(decode<protocol::ValidatorMessage>(frame).value());
   };
-  chain.loop.run_for(*ClientOptions().update_check_interval + 100ms);
+  chain.loop.run_for(2100ms);
   protocol::EpochInfo info = chain.committee->get_info();
   info.validators.resize(5);
   chain.committee = protocol::Committee::create(chain.chain_id, info).value();

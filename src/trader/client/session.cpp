@@ -6,10 +6,6 @@ namespace {
 constexpr Duration stall_report_interval = 1s;
 // With a connection, a late status usually means that the client's own loop is behind, and probes detect the rest.
 constexpr Duration connected_status_slack = 10s;
-// Other clients' traffic shows nothing about this client's connection, so it replaces probes only for this long after
-// the last probe, and after an order that is still unresolved was sent.
-constexpr Duration max_idle_probe_interval = 10s;
-constexpr Duration max_unprobed_order_age = 500ms;
 
 // Above this age the reported state is `stalled`, however far the failover timeouts have backed off.
 Duration get_max_live_age(const Timeouts& timeouts) { return timeouts.idle_probe_delay + 4 * timeouts.stall; }
@@ -36,14 +32,9 @@ Result<std::shared_ptr<Client>> start_client(ClientOptions options, Environment 
   if (options.seeds.empty() && !options.verifier->get_genesis()) {
     return make_error("ClientOptions::seeds is empty and the verifier holds no genesis, so no validator is known");
   }
-  if (options.update_check_interval.value_or(1ms) <= Duration::zero())
-    return make_error("ClientOptions::update_check_interval is not positive");
   if (!crypto::is_valid_slot_count(options.max_bundle_size)) {
     return make_error("ClientOptions::max_bundle_size is {}, expected 1 to {}", options.max_bundle_size,
                       crypto::max_bundle_slot_count);
-  }
-  if (options.shared_activity) {
-    options.timeouts.idle_probe_delay = options.shared_activity->stagger_delay(options.timeouts.idle_probe_delay);
   }
   auto session = std::make_shared<Session>(std::move(options), environment);
   session->start();
@@ -113,6 +104,7 @@ void Session::poll() {
   send_orders();
   if (Link* primary = connector_.get_primary()) {
     primary->set_schedule_subscription(leader_links_.is_enabled());
+    if (has_markets_subscription_) primary->subscribe_to_markets();
     send_remaining_logins(*primary);
     if (primary->has_all_logins()) {
       context_.subscribed_height =
@@ -150,7 +142,6 @@ void Session::watch_primary() {
   // Timeouts count from the end of a requested transfer, as they do from a new connection.
   if (reader_.is_receiving() || (recovery_.is_busy() && primary->poll_transfer()))
     monitor_.on_transfer(context_.get_now());
-  if (primary_activity_ != nullptr && can_skip_probe(context_.get_now())) use_shared_activity(*primary);
   const MonitorAction action = monitor_.poll(get_demand(), context_.get_now());
   if (action == MonitorAction::send_probe || action == MonitorAction::probe_all_validators) {
     // A move to another dead validator would delay the resent orders until their successors have passed them.
@@ -165,33 +156,7 @@ void Session::watch_primary() {
   }
 }
 
-// False until the monitor's deadline, so a busy client learns of each block from its own updates.
-bool Session::can_skip_probe(Instant now) {
-  if (reader_.is_busy() || !monitor_.has_replied_since(now - max_idle_probe_interval)) return false;
-  const Bundle* oldest = orders_.find_bundle(orders_.get_begin());
-  if (oldest != nullptr && oldest->has_left && now - oldest->send_time >= max_unprobed_order_age) return false;
-  return now >= monitor_.get_next_deadline(get_demand());
-}
-
-void Session::use_shared_activity(const Link& primary) {
-  monitor_.on_frame(primary_activity_->get_frame_time());
-  const std::optional<ObservedHead> head = primary_activity_->find_head_above(context_.head.get_height());
-  // Only a message on its own connection moves a client to a new epoch's key.
-  if (!head || head->time < status_time_ || head->key_epoch != primary.get_epoch()) return;
-  advance_head(head->header, head->time);
-  context_.head.on_status(head->header.height, head->age, head->time);
-}
-
-void Session::share_head(const Link& primary, const protocol::Hashed<protocol::ResultHeader>& header) {
-  if (primary_activity_ == nullptr || header.height != context_.head.get_height()) return;
-  primary_activity_->record_head(
-      {header, primary.get_epoch(), context_.head.get_shown_age(status_time_), status_time_});
-}
-
 void Session::adopt_primary(Link& link) {
-  if (const auto& shared = context_.options.shared_activity) {
-    primary_activity_ = &shared->get_validator_activity(*link.get_validator());
-  }
   monitor_.on_connected(link.get_round_trip(), context_.get_now());
   block_interval_ = std::chrono::milliseconds(context_.get_verifier().get_genesis()->block_interval_ms);
   min_round_trip_ = link.get_round_trip();
@@ -199,6 +164,8 @@ void Session::adopt_primary(Link& link) {
   ++primary_count_;
   is_primary_new_ = true;
   login_retries_.clear();
+  for (Account& account : context_.accounts) account.heartbeat_time_ms.reset();
+  recovery_.restart_check_timer();
 }
 
 void Session::on_close(Link& link, const Error& error) {
@@ -229,7 +196,12 @@ void Session::report_status() {
     const bool was_primary_stalled = std::exchange(is_primary_stalled_, is_stalled || head.is_age_overstated());
     if (was_primary_stalled && !is_primary_stalled_) monitor_.reset_backoff();
     if (!was_primary_stalled) stall_time_ = now;
-    state_ = is_stalled && !head.is_advancing(now, timeouts.stall) ? ClientState::stalled : ClientState::live;
+    const ClientState state = is_stalled && !head.is_advancing(now, timeouts.stall) ? ClientState::stalled : ClientState::live;
+    // Expired orders cannot wait for a heartbeat in a stall.
+    if (std::exchange(state_, state) != state) {
+      is_review_due_ = true;
+      request_poll();
+    }
   }
 
   const ClientStatus status = get_status();
@@ -286,7 +258,9 @@ void Session::poll_synchronizer() {
     if (target->is_halted) context_.head.on_halt();
     report_status();
     // The previous validator's age lasts until the next result.
-    if (state_ != ClientState::stalled || is_lagging || target->is_halted) synchronizer_.finish();
+    if (state_ == ClientState::stalled && !is_lagging && !target->is_halted) return;
+    context_.synchronized_height = context_.head.get_height();
+    synchronizer_.finish();
   } else if (is_lagging) {
     on_close(*primary,
              {fmt::format("leaving validator {}: validator {} shows a newer block", validator, target->validator)});
@@ -295,15 +269,9 @@ void Session::poll_synchronizer() {
   }
 }
 
-void Session::read_account(const protocol::AccountId& account,
+void Session::read_account(const protocol::AccountId& account, protocol::AccountDetail detail,
                            std::function<void(Result<protocol::AccountSnapshot>)> on_read) {
-  reader_.read_account(account, protocol::AccountDetail::with_open_orders, std::move(on_read));
-  request_poll();
-}
-
-void Session::read_account_summary(const protocol::AccountId& account,
-                                   std::function<void(Result<protocol::AccountSnapshot>)> on_read) {
-  reader_.read_account(account, protocol::AccountDetail::summary, std::move(on_read));
+  reader_.read_account(account, detail, std::move(on_read));
   request_poll();
 }
 

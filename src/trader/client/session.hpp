@@ -1,11 +1,12 @@
 // Binds the client's state machines to a loop. Private to this library: session.cpp holds timers and the connection,
 // session_submit.cpp submission and bundling, session_sign.cpp signing and bundles that are signed already,
-// session_send.cpp the way to the wire, and session_receive.cpp the replies.
+// session_send.cpp the way to the wire, session_receive.cpp the replies, and session_heartbeats.cpp what the validator pushes to prove the state.
 #pragma once
 
 #include "client/bundling.hpp"
 #include "client/connection_monitor.hpp"
 #include "client/held_promises.hpp"
+#include "client/lag_monitor.hpp"
 #include "client/reader.hpp"
 #include "client/recovery.hpp"
 #include "client/refusal_search.hpp"
@@ -48,10 +49,9 @@ class Session final : public Client,
                                                                bool requires_predecessor) override;
   std::optional<protocol::Expiry> get_expiry(uint64_t expiry_blocks) const override;
   void synchronize(std::function<void()> on_synchronized) override;
-  void read_account(const protocol::AccountId& account,
+  void read_account(const protocol::AccountId& account, protocol::AccountDetail detail,
                     std::function<void(Result<protocol::AccountSnapshot>)> on_read) override;
-  void read_account_summary(const protocol::AccountId& account,
-                            std::function<void(Result<protocol::AccountSnapshot>)> on_read) override;
+  void subscribe_to_markets() override;
   void read_markets(std::function<void(Result<protocol::MarketsSnapshot>)> on_read) override;
   ClientStatus get_status() const override;
   bool is_direct_path_ready() const override { return uses_direct_path() && leader_links_.is_settled(); }
@@ -71,9 +71,6 @@ class Session final : public Client,
   void set_timer(Instant deadline);
   Demand get_demand();
   void watch_primary();
-  bool can_skip_probe(Instant now);
-  void use_shared_activity(const Link& primary);
-  void share_head(const Link& primary, const protocol::Hashed<protocol::ResultHeader>& header);
   void adopt_primary(Link& link);
   bool is_stall_doubtful() const { return is_primary_stalled_ && state_ == ClientState::live; }
   void report_status();
@@ -126,6 +123,10 @@ class Session final : public Client,
   Result<> handle(Link& link, const protocol::ProvenUpdates& updates);
   Result<> handle(Link& link, const protocol::UpdatesReply& reply);
   Result<> handle(Link& link, const protocol::Certificates& reply);
+  Result<> handle(Link& link, const protocol::ProvenHeartbeats& proven);
+  Result<> handle(Link& link, protocol::ProvenMarkets& proven);
+  Result<> check_primary_status(const Link& primary, const protocol::Status& status);
+  bool needs_drop_statements(const Account& account) const;
   bool is_known_epoch(protocol::Epoch epoch) const { return context_.get_verifier().find_committee(epoch) != nullptr; }
   void advance_head(const protocol::Hashed<protocol::ResultHeader>& header, Instant time);
   void deliver(AccountIndex account, const protocol::ResultHeader& header, const protocol::AccountUpdate& update);
@@ -179,7 +180,7 @@ class Session final : public Client,
   ClientStatus reported_status_;
   Instant report_time_;
 
-  ValidatorActivity* primary_activity_ = nullptr;  // Null without ClientOptions::shared_activity.
+
 
   std::vector<AccountIndex> queued_accounts_;  // Includes each account that has queued actions.
   size_t queued_count_ = 0;
@@ -193,6 +194,12 @@ class Session final : public Client,
   protocol::Height sealer_start_height_;
 
   std::deque<std::pair<Instant, AccountIndex>> login_retries_;
+
+  LagMonitor lag_monitor_{context_.environment.clock.get_wall_time_ms(), context_.get_now()};
+  uint64_t next_heartbeat_check_ms_ = 0;  // In block time.
+  bool has_markets_subscription_ = false;
+  std::vector<protocol::MarketParameters> pushed_market_parameters_;
+  protocol::Height pushed_markets_height_;
 
   bool is_review_due_ = false;
   // Accounts that more than a third of stake refused to log in, with the height of that round.

@@ -9,9 +9,8 @@ constexpr Duration login_retry_delay = 250ms;
 // An order sealed to the previous epoch's key is sealed again this long after the client saw the new epoch, which
 // leaves time for it to execute before that key runs out.
 constexpr uint64_t reseal_after_blocks = protocol::previous_key_blocks - 12;
-// How often a client that is kept current by updates measures their age. With shared activity, probes are scarce.
+// How often a client that is kept current by updates measures their age.
 constexpr Duration age_sample_interval = 1s;
-constexpr Duration shared_age_sample_interval = 15s;
 
 namespace {
 
@@ -32,19 +31,15 @@ size_t count_skipped_orders(const Bundle& bundle, const ActionStream& stream) {
 Result<> Session::on_message(Link& link, protocol::ValidatorMessage& message) {
   request_poll();
   if (&link == connector_.get_primary()) {
-    const Instant now = context_.get_now();
-    monitor_.on_frame(now);
-    if (primary_activity_ != nullptr) primary_activity_->record_frame(now);
+    monitor_.on_frame(context_.get_now());
   } else {
     leader_links_.on_frame();
   }
-  const auto read = [&](auto& reply) -> Result<> {
-    reader_.on_reply(link, reply);
-    return {};
-  };
+  const auto read = [&](auto& reply) { return reader_.on_reply(link, reply); };
   return std::visit(Overloaded{[&](protocol::DropReply& reply) { return recovery_.on_drop_reply(link, reply); },
                                [&](protocol::AccountReply& reply) { return read(reply); },
                                [&](protocol::MarketsReply& reply) { return read(reply); },
+                               [&](protocol::ProofReply& reply) { return read(reply); },
                                [&](protocol::DigestReply& reply) { return read(reply); },
                                [&](auto& other) -> Result<> {
                                  // The link handles the rest.
@@ -81,8 +76,7 @@ Result<> Session::handle(Link& link, const protocol::Status& status) {
   context_.head.on_status(status.height, get_age(status), status_time_);
   if (status.height == context_.head.get_height())
     context_.head.classify_status(get_age(status), context_.options.timeouts.stall, status_time_);
-  if (status.certificate && is_known_epoch(status.certificate->header.epoch))
-    share_head(link, status.certificate->header);
+  TUVALO_TRY(check_primary_status(link, status));
   if (std::exchange(is_primary_new_, false)) orders_.resend_old_bundles(!resend_height_);
   TUVALO_TRY(prepare_sealer(link.get_epoch()));
   if (state_ == ClientState::connecting && sealer_) state_ = ClientState::live;
@@ -93,6 +87,7 @@ void Session::advance_head(const protocol::Hashed<protocol::ResultHeader>& heade
   const bool is_first = !context_.head.has_head();
   if (!context_.head.on_result(header, time)) return;
   status_time_ = time;
+  lag_monitor_.on_result(header.time_ms, time);
   if (is_first) {
     for (Account& account : context_.accounts) {
       if (!account.stream) account.stream.emplace(header.height);
@@ -130,6 +125,7 @@ void Session::handle_login_refusal(Link& link, AccountIndex index, const protoco
   if (!is_logout) recovery_.on_login_refused(link, index);
   if (&link != connector_.get_primary()) return;
   Account& account = context_.accounts[index];
+  account.heartbeat_time_ms.reset();
   if (is_logout) account.login_primary_count = 0;
   if (is_logout && !std::exchange(account.is_renewing_login, true)) return link.log_in({&index, 1});
   schedule_login_retry(index);
@@ -236,11 +232,8 @@ Result<> Session::handle(Link& link, const protocol::ProvenUpdates& updates) {
   TUVALO_TRY(context_.get_verifier().verify_updates(updates));
   relay_.add_certificate(updates.certificate);
   advance_head(header, context_.get_now());
-  if (&link == connector_.get_primary()) {
-    share_head(link, header);
-    const Duration interval = primary_activity_ != nullptr ? shared_age_sample_interval : age_sample_interval;
-    if (context_.head.get_extrapolation() >= interval) link.request_certified_status();
-  }
+  if (&link == connector_.get_primary() && context_.head.get_extrapolation() >= age_sample_interval)
+    link.request_certified_status();
   for (const protocol::AccountUpdate& update : updates.updates) {
     const std::optional<AccountIndex> account = context_.find_account_index(update.account);
     if (!account) continue;
@@ -383,7 +376,7 @@ void Session::review_orders() {
       }
     } else if (unreadable != unreadable_accounts.end() && bundle->expiry_height <= unreadable->second) {
       report_unknown(*bundle, UnknownCause::not_authorized);
-    } else if (!stream.has_proven_gap()) {
+    } else if (!stream.has_proven_gap() && needs_drop_statements(account)) {
       recovery_.prove_drops(bundle->account);
     }
   }

@@ -36,6 +36,7 @@ struct SlowLinkTest : testing::Test, net::Loop, net::Network {
   TestClient trader{chain};
 
   SlowLinkTest() {
+    chain.has_heartbeats = false;
     const ClientOptions options{.verifier = ChainVerifier::create(chain.genesis).value()};
     trader.client = start_client(options, {*this, chain.loop, trader.random, trader}).value();
   }
@@ -69,6 +70,18 @@ struct SlowLinkTest : testing::Test, net::Loop, net::Network {
 TEST_F(SlowLinkTest, AReadWaitsForAReplyThatIsArriving) {
   const protocol::AccountId account = trader.add_account({make_test_key(0)});
   delay_messages<protocol::AccountReply>(3s);
+  std::optional<bool> has_succeeded;
+  trader.client->read_account(account, [&](const auto& snapshot) { has_succeeded = snapshot.has_value(); });
+  ASSERT_TRUE(chain.loop.run_until([&] { return has_succeeded.has_value(); }));
+  EXPECT_EQ(has_succeeded, true);
+  EXPECT_THAT(trader.errors, testing::IsEmpty());
+}
+
+TEST_F(SlowLinkTest, AReadWaitsForAProofThatIsArriving) {
+  chain.has_heartbeats = true;
+  const protocol::AccountId account = trader.add_account({make_test_key(0)});
+  chain.loop.run_for(1s);
+  delay_messages<protocol::ProofReply>(3s);
   std::optional<bool> has_succeeded;
   trader.client->read_account(account, [&](const auto& snapshot) { has_succeeded = snapshot.has_value(); });
   ASSERT_TRUE(chain.loop.run_until([&] { return has_succeeded.has_value(); }));

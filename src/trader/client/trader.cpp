@@ -172,13 +172,16 @@ class ThreadedTrader final : public Trader, public Listener {
     return post_order([keys, this](uint64_t tag) { return client_->register_account(keys, {tag}); });
   }
 
-  Result<protocol::AccountSnapshot> read_account() override {
-    return call<Result<protocol::AccountSnapshot>>([&](const auto& done) { client_->read_account(account_id_, done); });
+  Result<protocol::AccountSnapshot> read_account(protocol::AccountDetail detail) override {
+    return call<Result<protocol::AccountSnapshot>>(
+        [&](const auto& done) { client_->read_account(account_id_, detail, done); });
   }
 
-  Result<protocol::AccountSnapshot> read_account_summary() override {
-    return call<Result<protocol::AccountSnapshot>>(
-        [&](const auto& done) { client_->read_account_summary(account_id_, done); });
+  void subscribe_to_markets() override {
+    call<bool>([&](const auto& done) {
+      client_->subscribe_to_markets();
+      done(true);
+    });
   }
 
   Result<protocol::MarketsSnapshot> read_markets() override {
@@ -287,6 +290,7 @@ class ThreadedTrader final : public Trader, public Listener {
     listener_.on_login(account, is_authorized);
     update_shared([&](SharedStatus& shared) { shared.is_authorized = is_authorized; });
   }
+  void on_markets(const protocol::MarketsSnapshot& snapshot) override { listener_.on_markets(snapshot); }
   void on_result(const protocol::Hashed<protocol::ResultHeader>& header) override { listener_.on_result(header); }
   void on_status(const ClientStatus& status) override {
     listener_.on_status(status);

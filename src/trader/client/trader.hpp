@@ -82,10 +82,18 @@ class Trader {
                                                 const BatchOptions& options = {}) = 0;
   virtual OrderHandle register_account(const crypto::TraderKeys& keys) = 0;
 
-  [[nodiscard]] virtual Result<protocol::AccountSnapshot> read_account() = 0;
-  // The same without open orders, and so quick for an account of any size.
-  [[nodiscard]] virtual Result<protocol::AccountSnapshot> read_account_summary() = 0;
+  // See Client::read_account().
+  [[nodiscard]] virtual Result<protocol::AccountSnapshot> read_account(protocol::AccountDetail detail) = 0;
+  [[nodiscard]] Result<protocol::AccountSnapshot> read_account() {
+    return read_account(protocol::AccountDetail::with_open_orders);
+  }
+  // Without open orders, and so quick for an account of any size.
+  [[nodiscard]] Result<protocol::AccountSnapshot> read_account_summary() {
+    return read_account(protocol::AccountDetail::summary);
+  }
   [[nodiscard]] virtual Result<protocol::MarketsSnapshot> read_markets() = 0;
+  // Starts the calls of Listener::on_markets().
+  virtual void subscribe_to_markets() = 0;
 };
 
 }  // namespace tuvalo::client

@@ -18,8 +18,10 @@ struct HeaderAndUpdate {
 
 class UpdateStream {
  public:
-  explicit UpdateStream(protocol::Height delivered_height = {}) : delivered_height_(delivered_height) {}
+  explicit UpdateStream(protocol::Height delivered_height = {}) : first_height_(delivered_height), delivered_height_(delivered_height) {}
 
+  // No update up to it is ever delivered.
+  protocol::Height get_first_height() const { return first_height_; }
   protocol::Height get_delivered_height() const { return delivered_height_; }
 
   // Returns true if the caller must deliver `update` now. An update that follows a gap is kept for take_next().
@@ -29,6 +31,10 @@ class UpdateStream {
   // It is proven that no undelivered update lies at or below `height`.
   void advance(protocol::Height height) { delivered_height_ = std::max(delivered_height_, height); }
 
+  // A heartbeat of `height` names the account's latest update.
+  void add_heartbeat(protocol::Height height, protocol::Height update_height) {
+    update_height <= delivered_height_ ? advance(height) : add_proven_gap(update_height);
+  }
   // It is proven that an undelivered update exists, at `height` or above.
   void add_proven_gap(protocol::Height height) { proven_height_ = std::max(proven_height_, height); }
   // One validator says that updates may exist up to `height`.
@@ -52,6 +58,7 @@ class UpdateStream {
   bool may_lack_refusal(protocol::Height send_height, protocol::Height expiry_height) const;
 
  private:
+  protocol::Height first_height_;
   protocol::Height delivered_height_;
   protocol::Height proven_height_;
   protocol::Height suspected_height_;

@@ -48,6 +48,7 @@ TEST(ProtocolVectors, MatchThePublishedFile) {
         fmt::format(R"(    {{"validator": {}, "hex": "{}"}})", port - ScriptedChain::get_port(0), to_hex(frame)));
     return true;
   };
+  chain.has_heartbeats = false;
   TestClient trader(chain);
   const protocol::AccountId account = trader.add_account({make_test_key(0)});
   for (protocol::ClientOrderId id = 1; id <= 3; ++id)
@@ -58,6 +59,11 @@ TEST(ProtocolVectors, MatchThePublishedFile) {
   trader.client->read_account(account, [](const auto&) {});
   trader.client->read_markets([](const auto&) {});
   ASSERT_TRUE(chain.loop.run_until([&] { return !trader.dropped.empty(); }));
+  chain.has_heartbeats = true;
+  chain.loop.run_for(900ms);
+  trader.client->read_account(account, [](const auto&) {});
+  trader.client->subscribe_to_markets();
+  chain.loop.run_for(10ms);
 
   const std::string expected = fmt::format(
       "{{\n  \"description\": \"The messages that validators sent to one client, without length prefixes. Three orders "

@@ -11,7 +11,8 @@ namespace tuvalo::gateway {
 namespace {
 
 constexpr Duration tick_interval = 100ms;
-constexpr uint64_t market_refresh_ticks = 5;
+// Changes are pushed. A read shows that there has been none.
+constexpr uint64_t market_refresh_ticks = 20;
 // Orders wait for the disk before they leave only past these limits, within which the chain remembers every unsynced
 // order's id.
 constexpr uint64_t max_unsynced_order_count = exchange::remembered_id_runs;
@@ -57,6 +58,7 @@ Result<> AccountService::start(const Path& journal_directory, const crypto::Secr
         client::start_client(options, {environment_.loop, environment_.clock, crypto::get_system_random(), *this});
     if (!client) return fail(client.error());
     client_ = std::move(*client);
+    client_->subscribe_to_markets();
     journal_.compact();
     tick();
   });

@@ -155,6 +155,7 @@ class AccountService final : private client::Listener {
   void on_updates_missed(const protocol::AccountId& account, protocol::Height height) override;
   void on_login(const protocol::AccountId& account, bool is_authorized) override;
   void on_result(const protocol::Hashed<protocol::ResultHeader>& header) override;
+  void on_markets(const protocol::MarketsSnapshot& snapshot) override;
   void on_status(const client::ClientStatus& status) override;
   void on_connection_error(const Error& error) override;
 
@@ -199,6 +200,7 @@ class AccountService final : private client::Listener {
   void fail_unsent_bundle(const BundleSent& record, uint64_t first_tag);
   void sync_journal();
   void start_account_read(const AccountHandler& on_read);
+  [[nodiscard]] Result<> set_markets(const protocol::MarketsSnapshot& snapshot);
   void start_markets_read(const CompletionHandler& on_read);
   // Calls `on_known` once `market` is in get_markets(), or with an error.
   void require_market(protocol::MarketId market, CompletionHandler on_known);

@@ -22,19 +22,30 @@ void AccountService::refresh_markets() {
   });
 }
 
+Result<> AccountService::set_markets(const protocol::MarketsSnapshot& snapshot) {
+  if (snapshot.height < markets_height_) return {};
+  Result<MarketsPtr> markets = markets_ ? markets_ : Markets::create_from_genesis(*verifier_->get_genesis());
+  if (markets) markets = Markets::create(snapshot.markets, markets->get());
+  if (!markets) {
+    on_connection_error(markets.error());
+    return tl::unexpected(markets.error());
+  }
+  markets_ = std::move(*markets);
+  markets_read_time_ = environment_.clock.get_now();
+  if (std::exchange(markets_height_, snapshot.height) != snapshot.height) environment_.on_markets(markets_);
+  if (!is_holding_updates_) release_held_events();
+  return {};
+}
+
+// The first read adds the account, so the pushes wait for it.
+void AccountService::on_markets(const protocol::MarketsSnapshot& snapshot) {
+  if (is_account_added_) static_cast<void>(set_markets(snapshot));
+}
+
 void AccountService::start_markets_read(const CompletionHandler& on_read) {
   client_->read_markets([this, on_read](const Result<protocol::MarketsSnapshot>& snapshot) {
-    if (!snapshot) return on_read(make_api_error(ErrorCode::unavailable, "{}.", snapshot.error().message));
-    Result<MarketsPtr> markets = markets_ ? markets_ : Markets::create_from_genesis(*verifier_->get_genesis());
-    if (markets) markets = Markets::create(snapshot->markets, markets->get());
-    if (!markets) {
-      on_connection_error(markets.error());
-      return on_read(make_api_error(ErrorCode::unavailable, "{}.", markets.error().message));
-    }
-    markets_ = std::move(*markets);
-    markets_read_time_ = environment_.clock.get_now();
-    if (std::exchange(markets_height_, snapshot->height) != snapshot->height) environment_.on_markets(markets_);
-    if (!is_holding_updates_) release_held_events();
+    const Result<> set = snapshot.and_then([this](const auto& markets) { return set_markets(markets); });
+    if (!set) return on_read(make_api_error(ErrorCode::unavailable, "{}.", set.error().message));
     on_read({});
   });
 }

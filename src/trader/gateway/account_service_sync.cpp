@@ -196,7 +196,7 @@ void AccountService::load_account() {
   if (std::exchange(is_loading_account_, true)) return;
   const uint64_t invalidation_count = invalidation_count_;
   is_holding_updates_ = std::exchange(was_load_overtaken_, false);
-  client_->read_account(account_, [this, invalidation_count](const Result<protocol::AccountSnapshot>& snapshot) {
+  client_->read_account(account_, protocol::AccountDetail::with_used_ids, [this, invalidation_count](const Result<protocol::AccountSnapshot>& snapshot) {
     const protocol::Height height = snapshot ? snapshot->height : protocol::Height(UINT64_MAX);
     is_holding_updates_ = false;
     release_held_events(height);

@@ -61,7 +61,6 @@ class Backend {
 
   virtual void read_account(const protocol::AccountId& account, protocol::AccountDetail detail,
                             ReadHandler<ReadResult<protocol::AccountSnapshot>> on_read) = 0;
-  virtual void read_markets(ReadHandler<ReadResult<protocol::MarketsSnapshot>> on_read) = 0;
 };
 
 }  // namespace tuvalo::ingress

@@ -54,7 +54,9 @@ class ScriptedChain : public protocol::TestChain {
     void add_certificate(const protocol::ResultCertificate& certificate) override {
       chain.loop.post([this, certificate] {
         if (stuck_height != certificate.header.height - 1) return;
-        ingress->on_result(chain.results_.at(stuck_height->value++).first, certificate.signatures);
+        ingress->on_result(chain.results_.at(stuck_height->value).first, chain.state_proofs_.at(stuck_height->value),
+                           certificate.signatures);
+        ++*stuck_height;
       });
     }
     void read_trade_key_expiries(std::vector<TradeKeyQuery> queries,
@@ -95,12 +97,8 @@ class ScriptedChain : public protocol::TestChain {
                       ReadHandler<ReadResult<protocol::AccountSnapshot>> on_read) override {
       chain.last_account_detail = detail;
       if (chain.account_read_failure) return on_read(tl::unexpected(*chain.account_read_failure));
-      protocol::AccountSnapshot snapshot{stuck_height.value_or(chain.get_height()), {.balance = protocol::Money(7)}};
-      snapshot.view.open_orders.resize(chain.open_order_count);
+      const protocol::AccountSnapshot snapshot{stuck_height.value_or(chain.get_height()), chain.make_view(true)};
       reply(std::bind_front(on_read, snapshot));
-    }
-    void read_markets(ReadHandler<ReadResult<protocol::MarketsSnapshot>> on_read) override {
-      on_read(protocol::MarketsSnapshot{stuck_height.value_or(chain.get_height()), chain.markets});
     }
 
     void reply(const std::function<void()>& send_reply) {
@@ -151,7 +149,8 @@ class ScriptedChain : public protocol::TestChain {
   std::deque<Validator> validators;
 
   bool is_halted = false;
-  bool are_accounts_registered = true;  // If not, nothing links to the next updates.
+  bool are_accounts_registered = true;  // If not, nothing links to the next updates, and none has a heartbeat.
+  bool has_heartbeats = true;
   std::optional<protocol::AccountDetail> last_account_detail;
   std::optional<protocol::ReadFailure> account_read_failure;
   size_t open_order_count = 0;
@@ -210,6 +209,8 @@ class ScriptedChain : public protocol::TestChain {
                                   .height = get_height(),
                                   .time_ms = loop.get_wall_time_ms(),
                                   .update_root = result->updates.get_root()};
+    const execution::StateProofsPtr proofs = state_proofs_.emplace_back(make_state_proofs(updates));
+    header.state_roots = {proofs->get_tree().get_root(), protocol::compute_markets_hash(markets)};
     const bool is_boundary = std::exchange(is_epoch_ending, false);
     if (is_boundary) {
       end_epoch(header, next_version);
@@ -222,7 +223,7 @@ class ScriptedChain : public protocol::TestChain {
     for (Validator& validator : validators) {
       if (!validator.ingress || validator.is_cut_off || validator.stuck_height) continue;
       validator.result_time = loop.get_now();
-      validator.ingress->on_result(result, certificate.signatures);
+      validator.ingress->on_result(result, proofs, certificate.signatures);
       validator.ingress->set_keys(key_ring_);
       if (is_boundary) validator.ingress->enter_epoch({certificate, committee->get_info()});
       announce_leaders(validator);
@@ -365,6 +366,32 @@ class ScriptedChain : public protocol::TestChain {
     return {std::move(updates), leaves};
   }
 
+  protocol::AccountView make_view(bool has_open_orders) const {
+    protocol::AccountView view{.balance = protocol::Money(7)};
+    if (has_open_orders) view.open_orders.resize(open_order_count);
+    return view;
+  }
+
+  // An account counts as registered once it has logged in or had an update.
+  execution::StateProofsPtr make_state_proofs(const Updates& updates) {
+    const uint64_t tick = loop.get_wall_time_ms() / protocol::heartbeat_tick_ms;
+    const uint64_t tick_count = tick - std::exchange(heartbeat_tick_, tick);
+    const bool has_open_orders = open_order_count <= protocol::max_heartbeat_order_count;
+    auto views = std::make_shared<execution::StateViews>();
+    views->markets = markets;
+    views->dummy_leaves = {crypto::hash_encoded("test/dummy-heartbeat", get_height())};
+    const ByteView view = views->buffers.emplace_back(encode(make_view(has_open_orders)));
+    const protocol::Hash view_hash = protocol::compute_view_hash(view);
+    for (const auto& [account, heights] : update_heights_) {
+      const bool is_scheduled = (tick - account[0]) % protocol::heartbeat_slot_count < tick_count;
+      if (!are_accounts_registered || !has_heartbeats || (!is_scheduled && !updates.contains(account))) continue;
+      const protocol::Heartbeat heartbeat{
+          account, {}, heights.empty() ? protocol::Height() : *heights.rbegin(), has_open_orders, view_hash};
+      views->entries.push_back({heartbeat, protocol::compute_hash(heartbeat), view, is_scheduled});
+    }
+    return std::make_shared<const execution::StateProofs>(std::move(views));
+  }
+
   protocol::Height find_update_height(const protocol::AccountId& account, protocol::Height max_height) {
     const std::set<protocol::Height>& heights = update_heights_[account];
     const auto above = heights.upper_bound(max_height);
@@ -375,6 +402,8 @@ class ScriptedChain : public protocol::TestChain {
   protocol::Height epoch_start_height_;
   std::vector<PendingBatch> pending_;
   std::vector<std::pair<execution::BlockResultPtr, protocol::SignatureSet>> results_;
+  std::vector<execution::StateProofsPtr> state_proofs_;
+  uint64_t heartbeat_tick_ = 0;
   std::map<protocol::AccountId, std::set<protocol::Height>> update_heights_;
   std::set<protocol::OrderId> used_ids_;
   std::map<std::pair<protocol::AccountId, uint64_t>, Stream> streams_;

@@ -2,7 +2,7 @@
 
 namespace tuvalo::ingress {
 
-void HeldSnapshots::add_snapshot(const Key& key, protocol::Snapshot snapshot, size_t byte_count, Instant now) {
+void HeldSnapshots::add_snapshot(const Key& key, protocol::AccountSnapshot snapshot, size_t byte_count, Instant now) {
   const auto [position, is_new] = index_.try_emplace(key);
   if (is_new) {
     byte_count_ += byte_count;
@@ -15,10 +15,10 @@ void HeldSnapshots::add_snapshot(const Key& key, protocol::Snapshot snapshot, si
   remove_old_snapshots(now);
 }
 
-const protocol::Snapshot* HeldSnapshots::claim_snapshot(const Key& key) {
+const protocol::AccountSnapshot* HeldSnapshots::claim_snapshot(const Key& key) {
   const auto found = index_.find(key);
   if (found == index_.end() || found->second->unclaimed_count == 0) return nullptr;
-  if (key.first) --found->second->unclaimed_count;
+  --found->second->unclaimed_count;
   return &found->second->snapshot;
 }
 

@@ -7,7 +7,7 @@ namespace {
 
 TEST(HeldSnapshots, ForgetsTheOldestPastItsSizeAndEachAfterItsLifetime) {
   HeldSnapshots held;
-  const auto make_key = [](uint8_t number) { return HeldSnapshots::Key{std::nullopt, protocol::Hash{number}}; };
+  const auto make_key = [](uint8_t number) { return HeldSnapshots::Key{{}, protocol::Hash{number}}; };
   for (const uint8_t number : {1, 2, 1, 3})
     held.add_snapshot(make_key(number), {}, HeldSnapshots::max_byte_count / 2, Instant());
   EXPECT_NE(held.claim_snapshot(make_key(1)), nullptr);

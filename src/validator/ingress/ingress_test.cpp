@@ -160,8 +160,6 @@ TEST_F(IngressTest, GivesAHeldSnapshotOnceAndOnlyWithTheAccountsLogin) {
     trader.received.clear();
     return trader.collect<AccountReply>().at(0).result;
   };
-  trader.send(SnapshotRequest{2, std::nullopt, held.digest});
-  EXPECT_EQ(std::get<ReadFailure>(trader.collect<MarketsReply>().at(0).result), ReadFailure::unavailable);
   EXPECT_EQ(std::get<ReadFailure>(request_copy(AccountId{})), ReadFailure::not_authorized);
   EXPECT_EQ(compute_snapshot_digest(encode(std::get<AccountSnapshot>(request_copy(trader.account)))), held.digest);
   EXPECT_EQ(std::get<ReadFailure>(request_copy(trader.account)), ReadFailure::unavailable);

@@ -1,6 +1,6 @@
 // Binds the ingress's state machines to a loop. Private to this library: server.cpp holds connections and the chain's
 // state, server_orders.cpp the path of an order, server_promises.cpp pre-confirmations, server_reads.cpp logins and
-// reads, and server_certificates.cpp the certificates that traders relay in a halt.
+// reads, server_markets.cpp the markets, and server_certificates.cpp the certificates that traders relay in a halt.
 #pragma once
 
 #include <atomic>
@@ -12,6 +12,7 @@
 #include "ingress/ingress.hpp"
 #include "ingress/prepared_orders.hpp"
 #include "ingress/promise_forwarder.hpp"
+#include "ingress/recent_proofs.hpp"
 #include "ingress/recent_revocations.hpp"
 #include "ingress/sessions.hpp"
 #include "promises/reply_queue.hpp"
@@ -55,7 +56,7 @@ class Server final : public Ingress, public std::enable_shared_from_this<Server>
   void on_verdict(BatchToken token, const protocol::Verdict& verdict) override;
   void on_finalized(BatchToken token) override;
   void on_abandoned(BatchToken token) override;
-  void on_result(const execution::BlockResultPtr& result, const protocol::SignatureSet& signatures) override;
+  void on_result(const execution::BlockResultPtr& result, const execution::StateProofsPtr& state_proofs, const protocol::SignatureSet& signatures) override;
 
  private:
   // A handler's error closes the connection.
@@ -115,6 +116,7 @@ class Server final : public Ingress, public std::enable_shared_from_this<Server>
   void seal_batch();
   void seal_batch_when_due();
   void queue_updates(const execution::BlockResultPtr& result);
+  void queue_push(const protocol::AccountId& account, uint32_t index, std::vector<uint32_t> Session::* indexes);
   void push_next_updates();
   void push_updates(Session& session);
 
@@ -153,21 +155,26 @@ class Server final : public Ingress, public std::enable_shared_from_this<Server>
   void end_invalid_logins(const std::vector<execution::RevokedKey>& revoked_keys);
   Handled handle(Session& session, const protocol::UpdatesRequest& request);
   Handled handle(Session& session, const protocol::DropRequest& request);
-  Handled handle(Session& session, const protocol::AccountRequest& request, bool accepts_digest = false);
-  Handled handle(Session& session, const protocol::AccountSummaryRequest& request, bool accepts_digest = false);
-  Handled handle(Session& session, const protocol::MarketsRequest& request, bool accepts_digest = false);
-  Handled handle(Session& session, const protocol::DigestRequest& request);
+  Handled handle(Session& session, const protocol::AccountRequest& request);
+  Handled handle(Session& session, const protocol::AccountSummaryRequest& request);
+  Handled handle(Session& session, const protocol::DigestRequest& message);
   Handled handle(Session& session, const protocol::SnapshotRequest& request);
   Handled read_account(Session& session, const protocol::AccountRequest& request, protocol::AccountDetail detail,
                        bool accepts_digest);
   // Unless `snapshot` is short, sends its digest and moves it to `held_snapshots_`.
-  template <class Snapshot>
-  bool try_send_digest(Session& session, uint64_t request_id, const std::optional<protocol::AccountId>& account,
-                       Snapshot& snapshot);
+  bool try_send_digest(Session& session, const protocol::AccountRequest& request, protocol::AccountSnapshot& snapshot);
   std::optional<protocol::ReadFailure> check_read(Session& session, const protocol::AccountId* account);
   void send_drop_reply(Session& session, uint64_t request_id, protocol::DropStatement statement);
   template <class Callback>
   auto start_read(Session& session, Callback callback);
+
+  Handled handle(Session& session, const protocol::MarketsRequest& request);
+  Handled handle(Session& session, const protocol::MarketsSubscription& request);
+  void track_markets(const ProvenBlock& block);
+  void schedule_market_pushes();
+  void start_market_pushes();
+  void push_next_markets();
+  void push_markets(Session& session, const ProvenBlock& block);
 
   Handled handle(Session& session, const protocol::CertificatesRequest& request);
   Handled handle(Session& session, const protocol::Certificates& message);
@@ -192,6 +199,17 @@ class Server final : public Ingress, public std::enable_shared_from_this<Server>
   // The result that `certificate_` certifies, and the sessions that may still await their updates of it.
   execution::BlockResultPtr pushed_result_;
   std::deque<SessionId> recipients_;
+  RecentProofs recent_proofs_;
+
+  protocol::Hash markets_hash_{};
+  std::vector<protocol::MarketParameters> market_parameters_;
+  protocol::Height markets_height_;     // Of the last change of any kind.
+  protocol::Height parameters_height_;  // Of the last change of `market_parameters_`.
+  std::set<SessionId> market_subscribers_;
+  std::optional<SessionId> next_market_recipient_;
+  Instant market_push_time_;  // When the last pass over the subscribers began, at `market_push_height_`.
+  protocol::Height market_push_height_;
+  Instant markets_deadline_ = Instant::max();
 
   Sessions sessions_;
   ExpiryWindow expiry_window_;

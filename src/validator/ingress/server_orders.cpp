@@ -139,7 +139,7 @@ void Server::on_abandoned(BatchToken token) {
   batcher_.erase(token);
 }
 
-void Server::on_result(const execution::BlockResultPtr& result, const protocol::SignatureSet& signatures) {
+void Server::on_result(const execution::BlockResultPtr& result, const execution::StateProofsPtr& state_proofs, const protocol::SignatureSet& signatures) {
   const protocol::Height height = result->header.height;
   if (height <= get_height()) return;
   if (height != get_height() + 1) disconnect_all(fmt::format("the validator skipped to height {}", height));
@@ -149,6 +149,8 @@ void Server::on_result(const execution::BlockResultPtr& result, const protocol::
   if (certificate_) earlier_certificates_.push_back(std::move(*certificate_));
   if (earlier_certificates_.size() == protocol::max_message_certificate_count) earlier_certificates_.pop_front();
   certificate_ = {result->header, signatures};
+  recent_proofs_.add_block({*certificate_, state_proofs});
+  if (const ProvenBlock* block = recent_proofs_.find_last_block()) track_markets(*block);
   expiry_window_.last_result = {height, result->header.time_ms};
   revocations_.add_block(height, result->revoked_keys);
   end_invalid_logins(result->revoked_keys);
@@ -161,16 +163,25 @@ void Server::queue_updates(const execution::BlockResultPtr& result) {
   pushed_result_ = result;
   recipients_.clear();
   const auto& updates = result->updates.get_updates();
-  for (uint32_t index = 0; index < updates.size(); ++index) {
-    const AccountEntry* account = sessions_.find_account(updates[index].account);
-    if (account == nullptr) continue;
-    for (Session* session : account->sessions) {
-      if (!session->is_subscribed) continue;
-      if (session->update_indexes.empty()) recipients_.push_back(session->id);
-      session->update_indexes.push_back(index);
+  for (uint32_t index = 0; index < updates.size(); ++index)
+    queue_push(updates[index].account, index, &Session::update_indexes);
+  if (const ProvenBlock* block = recent_proofs_.find_last_block()) {
+    const std::vector<execution::HeartbeatEntry>& entries = block->proofs->get_entries();
+    for (uint32_t index = 0; index < entries.size(); ++index) {
+      if (entries[index].is_scheduled) queue_push(entries[index].heartbeat.account, index, &Session::heartbeat_indexes);
     }
   }
   if (!is_task_posted) push_next_updates();
+}
+
+void Server::queue_push(const protocol::AccountId& account, uint32_t index, std::vector<uint32_t> Session::* indexes) {
+  const AccountEntry* entry = sessions_.find_account(account);
+  if (entry == nullptr) return;
+  for (Session* session : entry->sessions) {
+    if (!session->is_subscribed) continue;
+    if (!session->has_queued_push()) recipients_.push_back(session->id);
+    (session->*indexes).push_back(index);
+  }
 }
 
 void Server::push_next_updates() {
@@ -181,14 +192,22 @@ void Server::push_next_updates() {
   pushed_result_.reset();
 }
 
-// Every other message to the session calls this first, so none overtakes the updates of a block that it follows.
+// Every other message to the session calls this first, so none overtakes the pushes of a block that it follows.
 void Server::push_updates(Session& session) {
-  if (session.update_indexes.empty()) return;
+  if (!session.has_queued_push()) return;
   announce_epoch(session);
-  frame_.clear();
-  encode_proven_updates(frame_, *certificate_, pushed_result_->updates, session.update_indexes);
-  session.update_indexes.clear();
-  session.connection->send(frame_);
+  if (!session.update_indexes.empty()) {
+    frame_.clear();
+    encode_proven_updates(frame_, *certificate_, pushed_result_->updates, session.update_indexes);
+    session.update_indexes.clear();
+    session.connection->send(frame_);
+  }
+  if (!session.heartbeat_indexes.empty()) {
+    frame_.clear();
+    Encoder(frame_).write(protocol::ValidatorMessage(
+        recent_proofs_.find_last_block()->prove_heartbeats(std::exchange(session.heartbeat_indexes, {}))));
+    session.connection->send(frame_);
+  }
   // A client dates a pushed result by its arrival, unless a status follows.
   if (status_.state == protocol::ChainState::stalled && status_.finalized_height == get_height())
     session.connection->send(encode(protocol::ValidatorMessage(make_status())));

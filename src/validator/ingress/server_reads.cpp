@@ -5,6 +5,7 @@
 namespace tuvalo::ingress {
 namespace {
 
+using protocol::AccountDetail;
 using protocol::AccountId;
 using protocol::Height;
 using protocol::Login;
@@ -55,8 +56,9 @@ std::variant<T, ReadFailure> to_variant(ReadResult<T> result) {
   return result.error();
 }
 
-int64_t compute_reply_work(const protocol::AccountSnapshot& snapshot) { return std::ssize(snapshot.view.open_orders); }
-int64_t compute_reply_work(const protocol::MarketsSnapshot& snapshot) { return 4 * std::ssize(snapshot.markets); }
+int64_t compute_reply_work(const protocol::AccountView& view) {
+  return std::ssize(view.open_orders) + std::ssize(view.positions);
+}
 
 protocol::ProvenUpdates to_proven_updates(CertifiedUpdate certified) {
   crypto::MerklePath& path = certified.proven.path;
@@ -283,45 +285,51 @@ void Server::send_drop_reply(Session& session, uint64_t request_id, protocol::Dr
   send(session, std::move(reply));
 }
 
-template <class Snapshot>
-bool Server::try_send_digest(Session& session, uint64_t request_id, const std::optional<AccountId>& account,
-                             Snapshot& snapshot) {
+bool Server::try_send_digest(Session& session, const protocol::AccountRequest& request,
+                             protocol::AccountSnapshot& snapshot) {
   const Bytes encoding = encode(snapshot);
   if (encoding.size() <= protocol::max_inline_snapshot_bytes) return false;
-  const protocol::DigestReply reply{request_id, snapshot.height, protocol::compute_snapshot_digest(encoding)};
-  held_snapshots_.add_snapshot({account, reply.digest}, std::move(snapshot), encoding.size(), get_now());
+  const protocol::DigestReply reply{request.request_id, snapshot.height, protocol::compute_snapshot_digest(encoding)};
+  held_snapshots_.add_snapshot({request.account, reply.digest}, std::move(snapshot), encoding.size(), get_now());
   send(session, reply);
   return true;
 }
 
-Server::Handled Server::handle(Session& session, const protocol::DigestRequest& request) {
-  return std::visit([&](const auto& read) { return handle(session, read, true); }, request.request);
+Server::Handled Server::handle(Session& session, const protocol::DigestRequest& message) {
+  const auto request = std::visit(
+      [](const auto& read) { return protocol::AccountRequest{read.request_id, read.account}; }, message.request);
+  const bool is_summary = std::holds_alternative<protocol::AccountSummaryRequest>(message.request);
+  if (message.min_proof_height && session.logins.contains(request.account)) {
+    const auto detail = is_summary ? AccountDetail::summary : AccountDetail::with_open_orders;
+    if (auto proven = recent_proofs_.prove_account(request.account, detail, *message.min_proof_height)) {
+      session.work.take(work_quota, get_now(), read_work + compute_reply_work(proven->view));
+      send(session, protocol::ProofReply{request.request_id, std::move(*proven)});
+      return {};
+    }
+  }
+  return read_account(session, request, is_summary ? AccountDetail::summary : AccountDetail::with_used_ids, true);
 }
 
 Server::Handled Server::handle(Session& session, const protocol::SnapshotRequest& request) {
   const auto& [request_id, account, digest] = request;
   session.work.take(work_quota, get_now(), read_work);
-  const bool is_authorized = !account || session.logins.contains(*account);
-  const protocol::Snapshot* held = is_authorized ? held_snapshots_.claim_snapshot({account, digest}) : nullptr;
-  const ReadFailure failure = is_authorized ? ReadFailure::unavailable : ReadFailure::not_authorized;
-  const auto send_reply = [&]<class Reply>(Reply reply) {
-    if (const auto* snapshot = std::get_if<std::variant_alternative_t<0, decltype(Reply::result)>>(held)) {
-      session.work.take(work_quota, get_now(), compute_reply_work(*snapshot));
-      reply.result = *snapshot;
-    }
-    send(session, std::move(reply));
-  };
-  account ? send_reply(protocol::AccountReply{request_id, failure})
-          : send_reply(protocol::MarketsReply{request_id, failure});
+  protocol::AccountReply reply{request_id, ReadFailure::unavailable};
+  if (!session.logins.contains(account)) {
+    reply.result = ReadFailure::not_authorized;
+  } else if (const protocol::AccountSnapshot* snapshot = held_snapshots_.claim_snapshot({account, digest})) {
+    session.work.take(work_quota, get_now(), compute_reply_work(snapshot->view));
+    reply.result = *snapshot;
+  }
+  send(session, std::move(reply));
   return {};
 }
 
-Server::Handled Server::handle(Session& session, const protocol::AccountRequest& request, bool accepts_digest) {
-  return read_account(session, request, protocol::AccountDetail::with_open_orders, accepts_digest);
+Server::Handled Server::handle(Session& session, const protocol::AccountRequest& request) {
+  return read_account(session, request, AccountDetail::with_used_ids, false);
 }
 
-Server::Handled Server::handle(Session& session, const protocol::AccountSummaryRequest& request, bool accepts_digest) {
-  return read_account(session, {request.request_id, request.account}, protocol::AccountDetail::summary, accepts_digest);
+Server::Handled Server::handle(Session& session, const protocol::AccountSummaryRequest& request) {
+  return read_account(session, {request.request_id, request.account}, AccountDetail::summary, false);
 }
 
 Server::Handled Server::read_account(Session& session, const protocol::AccountRequest& request,
@@ -337,25 +345,11 @@ Server::Handled Server::read_account(Session& session, const protocol::AccountRe
     // The result of the snapshot's block is on its way here, and may revoke the key.
     if (snapshot && snapshot->height > get_height() && crypto::derive_account_id(login->second.key) != request.account)
       return static_cast<void>(read_account(open, request, detail, accepts_digest));
-    if (snapshot) open.work.take(work_quota, get_now(), compute_reply_work(*snapshot));
-    if (snapshot && accepts_digest && try_send_digest(open, request.request_id, request.account, *snapshot)) return;
+    if (snapshot) open.work.take(work_quota, get_now(), compute_reply_work(snapshot->view));
+    if (snapshot && accepts_digest && try_send_digest(open, request, *snapshot)) return;
     send(open, protocol::AccountReply{request.request_id, to_variant(std::move(snapshot))});
   };
   environment_.backend.read_account(request.account, detail, start_read(session, on_read));
-  return {};
-}
-
-Server::Handled Server::handle(Session& session, const protocol::MarketsRequest& request, bool accepts_digest) {
-  if (const auto failure = check_read(session, nullptr)) {
-    send(session, protocol::MarketsReply{request.request_id, *failure});
-    return {};
-  }
-  auto on_read = [this, request, accepts_digest](Session& open, ReadResult<protocol::MarketsSnapshot> snapshot) {
-    if (snapshot) open.work.take(work_quota, get_now(), compute_reply_work(*snapshot));
-    if (snapshot && accepts_digest && try_send_digest(open, request.request_id, std::nullopt, *snapshot)) return;
-    send(open, protocol::MarketsReply{request.request_id, to_variant(std::move(snapshot))});
-  };
-  environment_.backend.read_markets(start_read(session, on_read));
   return {};
 }
 

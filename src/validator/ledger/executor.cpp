@@ -80,7 +80,7 @@ bool Executor::try_speculate(const protocol::FullBlock& block, const execution::
           on_ready_();
         });
         applied->block->opened = opened;
-        applied->effects = state->apply(opened);
+        applied->effects = state->apply(opened, context_.runners.compute);
         applied->block->evidence_window_blocks = state->get_parameters().evidence_window_blocks;
         settle(pipeline, *applied);
       });
@@ -118,7 +118,7 @@ void Executor::read_state(std::function<void(const execution::State*)> read) {
 void Executor::post_apply(const PipelinePtr& pipeline, const std::shared_ptr<ExecutedBlock>& block) {
   context_.runners.execution.post([this, pipeline, block] {
     if (!pipeline->state) return;
-    auto applied = std::make_shared<AppliedBlock>(AppliedBlock{block, pipeline->state->apply(block->opened)});
+    auto applied = std::make_shared<AppliedBlock>(AppliedBlock{block, pipeline->state->apply(block->opened, context_.runners.compute)});
     block->evidence_window_blocks = pipeline->state->get_parameters().evidence_window_blocks;
     std::unique_lock lock(pipeline->mutex);
     pipeline->applied_blocks.push_back(applied);
@@ -134,7 +134,7 @@ void Executor::post_settle(const PipelinePtr& pipeline, std::shared_ptr<AppliedB
 
 void Executor::settle(const PipelinePtr& pipeline, const AppliedBlock& applied) {
   ExecutedBlock& block = *applied.block;
-  block.result = pipeline->settler.settle(applied.effects, context_.runners.compute);
+  block.result = pipeline->settler.settle(applied.effects, context_.runners.compute, &block.state_proofs);
   if (block.result->is_snapshot_height) block.settler_encoding = encode(pipeline->settler);
 
   // Posting under the lock keeps the results in order, and the next speculation behind this removal.

@@ -19,6 +19,7 @@ struct ExecutedBlock {
   ReadyBlock source;
   execution::OpenedBlockPtr opened;
   execution::BlockResultPtr result;
+  execution::StateProofsPtr state_proofs;
   uint64_t evidence_window_blocks = 0;
   Bytes settler_encoding;  // at a snapshot height
 };

@@ -49,7 +49,8 @@ class Host {
   virtual void on_state_loaded(const LoadedState& state) = 0;
   virtual void on_executed(const protocol::BlockPtr& block, const execution::BlockResultPtr& result) = 0;
   // More than a third of stake has signed this validator's own result. Heights ascend, and skip only at a snapshot.
-  virtual void on_certified(const execution::BlockResultPtr& result,
+  // `state_proofs` is null before protocol version 4.
+  virtual void on_certified(const execution::BlockResultPtr& result, const execution::StateProofsPtr& state_proofs,
                             const protocol::ResultCertificate& certificate) = 0;
   // A quorum has signed it. Heights ascend and may skip.
   virtual void on_quorum_certified(const protocol::ResultCertificate& certificate) = 0;

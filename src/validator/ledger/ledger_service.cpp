@@ -275,7 +275,7 @@ void LedgerService::on_certified(const ResultCertificate& certificate) {
   if (auto on_copied = executor_.get_copy_handler(height)) snapshotter_.copy_state(std::move(on_copied));
   if (height > reported_certified_height_) {
     reported_certified_height_ = height;
-    context_.host.on_certified(block->result, certificate);
+    context_.host.on_certified(block->result, block->state_proofs, certificate);
   }
 }
 

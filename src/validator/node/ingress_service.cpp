@@ -117,12 +117,4 @@ void IngressService::read_account(const protocol::AccountId& account, protocol::
   context_.core.post([=, this] { context_.ledger.read_account_state(account, read); });
 }
 
-void IngressService::read_markets(ingress::ReadHandler<ingress::ReadResult<protocol::MarketsSnapshot>> on_read) {
-  auto read = [on_read = std::move(on_read)](const execution::State* state) {
-    if (state == nullptr) return on_read(tl::unexpected(ReadFailure::unavailable));
-    on_read(protocol::MarketsSnapshot{state->get_height(), state->get_markets()});
-  };
-  context_.core.post([=, this] { context_.ledger.read_certified_state(read); });
-}
-
 }  // namespace tuvalo::node

@@ -40,7 +40,6 @@ class IngressService final : private ingress::Backend {
                     ingress::ReadHandler<ingress::UpdatesResult> on_read) override;
   void read_account(const protocol::AccountId& account, protocol::AccountDetail detail,
                     ingress::ReadHandler<ingress::ReadResult<protocol::AccountSnapshot>> on_read) override;
-  void read_markets(ingress::ReadHandler<ingress::ReadResult<protocol::MarketsSnapshot>> on_read) override;
 
   void read_state(std::function<void(const execution::State*)> read);
 

@@ -335,7 +335,7 @@ void ValidatorCore::on_executed(const protocol::BlockPtr& block, const execution
   if (environment_.on_block_executed) environment_.on_block_executed(result);
 }
 
-void ValidatorCore::on_certified(const execution::BlockResultPtr& result,
+void ValidatorCore::on_certified(const execution::BlockResultPtr& result, const execution::StateProofsPtr& state_proofs,
                                  const protocol::ResultCertificate& certificate) {
   const protocol::ResultHeader& header = result->header;
   timeline_.finish_stage(header.height, Stage::certificate);
@@ -346,9 +346,9 @@ void ValidatorCore::on_certified(const execution::BlockResultPtr& result,
                                  status_.is_state_current && status_.is_member && find_own_member()->stake.value > 0;
   progress_time_ = is_age_overstated ? std::optional(clock_.get_now()) : std::nullopt;
   // One task sets both, so that no trader gets one block's age with another's result.
-  ingress_->post([status = get_chain_status(), result, signatures = certificate.signatures](ingress::Ingress& ingress) {
+  ingress_->post([status = get_chain_status(), result, state_proofs, signatures = certificate.signatures](ingress::Ingress& ingress) {
     ingress.set_status(status);
-    ingress.on_result(result, signatures);
+    ingress.on_result(result, state_proofs, signatures);
   });
   if (header.epoch > certified_epoch_) {
     certified_epoch_ = header.epoch;

@@ -17,11 +17,11 @@ import {
   u64,
   union,
 } from "../codec.js";
-import type { Codec, Infer } from "../codec.js";
+import type { Infer } from "../codec.js";
 import { bundleHeaderSize, slotSize, witnessDigestSize } from "../crypto/bundle.js";
 import { proofSize } from "../crypto/proof.js";
 import { EpochProof, Genesis, MerkleMultiProof, MerklePath, ResultCertificate } from "./chain.js";
-import { AccountSnapshot, AccountUpdate, MarketsSnapshot } from "./trading.js";
+import { AccountSnapshot, AccountUpdate, AccountView, Heartbeat, MarketParameters, MarketStatus } from "./trading.js";
 
 export const protocolVersion = 4;
 /** The oldest version whose wire formats this SDK speaks. */
@@ -34,10 +34,7 @@ const Login = struct({ account: bytes16, key: bytes32, signature: bytes64 });
 export type Login = Infer<typeof Login>;
 
 const accountRequest = struct({ requestId: u64, account: bytes16 });
-const marketsRequest = struct({ requestId: u64 });
 const certificates = struct({ certificates: list(ResultCertificate) });
-const ReadRequest = union({ accountRequest, accountSummaryRequest: accountRequest, marketsRequest });
-export type ReadRequest = Infer<typeof ReadRequest>;
 
 export const ProvenBundle = struct({
   header: fixedBytes(bundleHeaderSize),
@@ -56,14 +53,15 @@ export const TraderMessage = union({
   updatesRequest: struct({ account: bytes16, after: u64 }),
   dropRequest: struct({ requestId: u64, epoch: u32, height: u64, accounts: list(bytes16) }),
   accountRequest,
-  marketsRequest,
+  marketsRequest: struct({ requestId: u64 }),
   accountSummaryRequest: accountRequest,
   promiseRequest: struct({ bundles: list(ProvenBundle) }),
   subscribe: struct({ hasUpdates: bool, hasLeaderSchedule: bool }),
-  digestRequest: struct({ request: ReadRequest }),
-  snapshotRequest: struct({ requestId: u64, account: option(bytes16), digest: bytes32 }),
+  digestRequest: struct({ request: union({ accountRequest, accountSummaryRequest: accountRequest }), minProofHeight: option(u64) }),
+  snapshotRequest: struct({ requestId: u64, account: bytes16, digest: bytes32 }),
   certificatesRequest: struct({ after: u64 }),
   certificates,
+  marketsSubscription: struct({}),
 });
 export type TraderMessage = Infer<typeof TraderMessage>;
 
@@ -93,6 +91,22 @@ export const ProvenUpdates = struct({
   proof: MerkleMultiProof,
 });
 export type ProvenUpdates = Infer<typeof ProvenUpdates>;
+
+const ProvenHeartbeats = struct({
+  certificate: ResultCertificate,
+  indexes: list(u32),
+  heartbeats: list(Heartbeat),
+  proof: MerkleMultiProof,
+});
+export type ProvenHeartbeats = Infer<typeof ProvenHeartbeats>;
+
+const ProvenMarkets = struct({
+  certificate: ResultCertificate,
+  /** In a push, empty if they are those of the connection's previous push. */
+  parameters: list(MarketParameters),
+  statuses: list(MarketStatus),
+});
+export type ProvenMarkets = Infer<typeof ProvenMarkets>;
 
 export const DropStatement = struct({ epoch: u32, height: u64, accounts: list(bytes16), updateHeights: list(u64) });
 export type DropStatement = Infer<typeof DropStatement>;
@@ -125,13 +139,6 @@ const DisconnectReason = enumeration(
 const ChainState = enumeration("live", "stalled", "catching_up");
 const ReadFailure = enumeration("not_authorized", "unavailable", "unknown_account", "over_quota");
 
-function defineReadReply<T>(snapshot: Codec<T>) {
-  return struct({
-    requestId: u64,
-    result: union({ success: struct({ snapshot }), failure: struct({ reason: ReadFailure }) }),
-  });
-}
-
 export const ValidatorMessage = union({
   disconnect: struct({ reason: DisconnectReason, detail: string }),
   genesisReply: struct({ genesis: Genesis }),
@@ -143,13 +150,16 @@ export const ValidatorMessage = union({
   provenUpdates: ProvenUpdates,
   updatesReply: struct({ account: bytes16, failure: option(ReadFailure), blocks: list(ProvenUpdates) }),
   dropReply: struct({ requestId: u64, statement: DropStatement, signature: bytes64 }),
-  accountReply: defineReadReply(AccountSnapshot),
-  marketsReply: defineReadReply(MarketsSnapshot),
+  accountReply: struct({ requestId: u64, result: union({ success: struct({ snapshot: AccountSnapshot }), failure: struct({ reason: ReadFailure }) }) }),
+  marketsReply: struct({ requestId: u64, markets: option(ProvenMarkets) }),
   leaderSchedule: struct({ slots: list(struct({ leader: u16, remainingUs: u32 })), packetIntervalUs: u32 }),
   promiseDeclined: struct({ reason: enumeration("not_leading", "no_credit") }),
   openRound: OpenRound,
   digestReply: struct({ requestId: u64, height: u64, digest: bytes32 }),
   certificates,
+  provenHeartbeats: ProvenHeartbeats,
+  proofReply: struct({ requestId: u64, proof: ProvenHeartbeats, view: AccountView }),
+  provenMarkets: ProvenMarkets,
 });
 export type ValidatorMessage = Infer<typeof ValidatorMessage>;
 export type MessageOf<Kind extends ValidatorMessage["kind"]> = Extract<ValidatorMessage, { kind: Kind }>;

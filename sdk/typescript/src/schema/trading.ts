@@ -337,8 +337,7 @@ const PositionView = struct({
   isolatedMargin: i64,
 });
 
-export const AccountSnapshot = struct({
-  height: u64,
+const accountViewFields = {
   balance: i64,
   equity: i64,
   crossEquity: i64,
@@ -348,19 +347,40 @@ export const AccountSnapshot = struct({
   available: i64,
   positions: list(PositionView),
   openOrders: list(struct({ order: PlaceOrder, filledSize: i64 })),
+};
+export const AccountView = struct(accountViewFields);
+
+export const AccountSnapshot = struct({
+  height: u64,
+  ...accountViewFields,
   usedIdRuns: list(struct({ first: u64, last: u64 })),
 });
 export type AccountSnapshot = Infer<typeof AccountSnapshot>;
 
-const MarketView = struct({
-  parameters: MarketParameters,
+const marketStatusFields = {
   oraclePrice: i64,
   oracleTimeMs: u64,
   fundingRatePpb: i64,
   fundingTimeMs: u64,
   state: enumeration("trading", "paused", "delisted", "settled"),
   isMarkStale: bool,
-});
+};
+export const MarketStatus = struct(marketStatusFields);
+export const MarketViews = list(struct({ parameters: MarketParameters, ...marketStatusFields }));
 
-export const MarketsSnapshot = struct({ height: u64, markets: list(MarketView) });
-export type MarketsSnapshot = Infer<typeof MarketsSnapshot>;
+export interface MarketsSnapshot {
+  readonly height: bigint;
+  readonly markets: Infer<typeof MarketViews>;
+}
+
+/** Each registered account has one per period of block time, and one in each block that updates it. */
+export const Heartbeat = hashed(
+  "tuvalo/heartbeat",
+  struct({ account: bytes16, salt: bytes16, updateHeight: u64, hasOpenOrders: bool, viewHash: bytes32 }),
+);
+export const heartbeatPeriodMs = 896n;
+
+/** Whether the chain has had a later heartbeat of an account by the block time `timeMs`. */
+export function isHeartbeatSuperseded(heartbeatTimeMs: bigint, timeMs: bigint): boolean {
+  return timeMs >= heartbeatTimeMs + heartbeatPeriodMs;
+}

@@ -1,0 +1,22 @@
+import assert from "node:assert/strict";
+import { readFile } from "node:fs/promises";
+import { test } from "node:test";
+
+import { LagMonitor } from "../dist/lag-monitor.js";
+
+test("the lag monitor follows the shared scenarios", async () => {
+  const text = await readFile(new URL("../../../tests/scenarios/lag-monitor.txt", import.meta.url), "utf8");
+  let monitor;
+  let statusCount = 0;
+  for (const line of text.split("\n")) {
+    const [event, ...fields] = line.split(" ");
+    const [nowMs, timeMs, ageMs] = fields.map(Number);
+    if (event === "start") monitor = new LagMonitor(timeMs, nowMs);
+    if (event === "result") monitor.onResult(timeMs, nowMs);
+    if (event === "stall") monitor.onStall(nowMs);
+    if (event !== "status") continue;
+    assert.equal(monitor.detectLag(timeMs, ageMs, nowMs), fields[3] === "lag", line);
+    ++statusCount;
+  }
+  assert.ok(statusCount > 0);
+});

@@ -1,0 +1,77 @@
+#include "client/session.hpp"
+
+namespace tuvalo::client {
+
+// In block time. A sample costs a round trip and a certificate, and without one the reported age grows by 5% of this.
+constexpr Duration idle_age_sample_interval = 4s;
+// In block time. It bounds the passes over the accounts.
+constexpr uint64_t heartbeat_check_interval_ms = 100;
+
+Result<> Session::handle(Link& link, const protocol::ProvenHeartbeats& proven) {
+  const protocol::Hashed<protocol::ResultHeader>& header = proven.certificate.header;
+  if (&link != connector_.get_primary() || !is_known_epoch(header.epoch)) return {};
+  TUVALO_TRY(context_.get_verifier().verify_heartbeats(proven));
+  relay_.add_certificate(proven.certificate);
+  advance_head(header, context_.get_now());
+  if (context_.head.get_extrapolation() >= idle_age_sample_interval) link.request_certified_status();
+  for (const protocol::Heartbeat& heartbeat : proven.heartbeats) {
+    const std::optional<AccountIndex> index = context_.find_account_index(heartbeat.account);
+    if (!index) continue;
+    Account& account = context_.accounts[*index];
+    account.has_heartbeats = true;
+    account.heartbeat_time_ms = std::max(account.heartbeat_time_ms.value_or(0), header.time_ms);
+    account.update_height = std::max(account.update_height, heartbeat.update_height);
+    account.stream->add_heartbeat(header.height, heartbeat.update_height);
+    deliver_kept_updates(*index);
+  }
+  is_review_due_ = true;
+  return {};
+}
+
+// A validator pushes a block's heartbeats before any later message, so its status shows which ones it owes.
+Result<> Session::check_primary_status(const Link& primary, const protocol::Status& status) {
+  const HeadTracker& head = context_.head;
+  const Instant now = context_.get_now();
+  if (is_primary_stalled_ || get_age(status) > context_.options.timeouts.stall) lag_monitor_.on_stall(now);
+  if (status.height != head.get_height()) return {};
+  const std::optional<Instant>& request_time = primary.get_status_request_time();
+  if (request_time && lag_monitor_.detect_lag(head.get_time_ms(), get_age(status), *request_time)) {
+    return make_error("it gives the age {} ms for the block of height {}, which is older by the client's clock",
+                      status.age_ms, status.height);
+  }
+  if (head.get_time_ms() < next_heartbeat_check_ms_) return {};
+  next_heartbeat_check_ms_ = head.get_time_ms() + heartbeat_check_interval_ms;
+  for (const Account& account : context_.accounts) {
+    if (account.heartbeat_time_ms && protocol::is_heartbeat_superseded(*account.heartbeat_time_ms, head.get_time_ms())) {
+      return make_error("it has withheld a heartbeat of account {} up to height {}",
+                        crypto::format_account_id(account.id), status.height);
+    }
+  }
+  return {};
+}
+
+// A direct client has its links already, and gets statements sooner. In a stall no heartbeat comes.
+bool Session::needs_drop_statements(const Account& account) const {
+  return !account.has_heartbeats || account.is_authorized == false || leader_links_.is_enabled() ||
+         state_ == ClientState::stalled;
+}
+
+void Session::subscribe_to_markets() {
+  has_markets_subscription_ = true;
+  request_poll();
+}
+
+Result<> Session::handle(Link& link, protocol::ProvenMarkets& proven) {
+  if (&link != connector_.get_primary() || !has_markets_subscription_) return {};
+  // The parameters come only when they have changed, so they are kept even if this message cannot be verified.
+  if (proven.parameters.empty()) proven.parameters = pushed_market_parameters_;
+  pushed_market_parameters_ = proven.parameters;
+  if (!is_known_epoch(proven.certificate.header.epoch)) return {};
+  const protocol::MarketsSnapshot snapshot = TUVALO_TRY(context_.get_verifier().verify_markets(proven));
+  if (snapshot.height <= pushed_markets_height_) return {};
+  pushed_markets_height_ = snapshot.height;
+  context_.get_listener().on_markets(snapshot);
+  return {};
+}
+
+}  // namespace tuvalo::client

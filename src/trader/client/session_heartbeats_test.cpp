@@ -1,0 +1,364 @@
+// A light client of validator 0, whose account has heartbeats. All times are on the virtual clock.
+#include "client/client_testing.hpp"
+
+namespace tuvalo::client {
+namespace {
+
+using protocol::AccountDetail;
+using protocol::AccountSnapshot;
+using protocol::Height;
+using protocol::Money;
+using protocol::ProofReply;
+using protocol::ProvenHeartbeats;
+using protocol::ValidatorMessage;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+template <class Message>
+bool is_of(const ValidatorMessage& message) {
+  return std::holds_alternative<Message>(message);
+}
+
+struct HeartbeatTest : testing::Test {
+  ScriptedChain chain{7};
+  TestClient trader{chain};
+  const protocol::AccountId account = trader.add_account({make_test_key(0)});
+  size_t other_frame_count = 0;  // From other validators.
+
+  HeartbeatTest() {
+    filter_own_messages([](auto& /*message*/) { return true; });
+    chain.loop.run_for(1s);
+  }
+
+  // `change` returns false to discard a message of validator 0.
+  void filter_own_messages(const std::function<bool(ValidatorMessage&)>& change) {
+    chain.loop.filter_server_frame = [this, change](uint16_t port, Bytes& frame) {
+      if (port != ScriptedChain::get_port(0)) return ++other_frame_count > 0;
+      auto message = decode<ValidatorMessage>(frame).value();
+      const bool is_kept = change(message);
+      frame = encode(message);
+      return is_kept;
+    };
+  }
+
+  Height make_update() {
+    chain.deposits = {account};
+    chain.make_block();
+    return chain.get_height();
+  }
+
+  Result<AccountSnapshot> read_account(TestClient& reader, AccountDetail detail = AccountDetail::with_open_orders) {
+    std::optional<Result<AccountSnapshot>> snapshot;
+    reader.client->read_account(account, detail, [&](const auto& result) { snapshot = result; });
+    EXPECT_TRUE(chain.loop.run_until([&] { return snapshot.has_value(); }, 10s));
+    return snapshot.value();
+  }
+
+  Result<protocol::MarketsSnapshot> read_markets(TestClient& reader) {
+    std::optional<Result<protocol::MarketsSnapshot>> snapshot;
+    reader.client->read_markets([&](const auto& result) { snapshot = result; });
+    EXPECT_TRUE(chain.loop.run_until([&] { return snapshot.has_value(); }, 10s));
+    return snapshot.value();
+  }
+
+  void silence_other_validators() {
+    for (size_t index = 1; index < chain.validators.size(); ++index)
+      chain.loop.silent_ports.insert(ScriptedChain::get_port(index));
+  }
+
+  void expect_forged_read_is_rejected(const std::string& cause, const std::function<void(ProofReply&)>& forge) {
+    intercept_messages<ProofReply>(chain, 2, [&](ProofReply& reply) {
+      forge(reply);
+      return true;
+    });
+    const AccountSnapshot snapshot = read_account(trader).value();
+    EXPECT_EQ(snapshot.view.balance, Money(7));
+    EXPECT_THAT(snapshot.view.open_orders, SizeIs(chain.open_order_count));
+    EXPECT_GE(snapshot.height, trader.update_heights.empty() ? Height() : trader.update_heights.back());
+    EXPECT_THAT(trader.errors, testing::Contains(HasSubstr(cause)));
+  }
+
+  // The true reply to a read of `detail`.
+  protocol::ProvenAccount record_proof(TestClient& reader, const protocol::AccountId& subject, AccountDetail detail) {
+    std::optional<protocol::ProvenAccount> proven;
+    intercept_messages<ProofReply>(chain, 1, [&](const ProofReply& reply) { return (proven = reply.account), true; });
+    reader.client->read_account(subject, detail, [](const auto& /*snapshot*/) {});
+    chain.loop.run_for(50ms);
+    chain.loop.filter_server_frame = nullptr;
+    return proven.value();
+  }
+};
+
+TEST_F(HeartbeatTest, AnIdleClientKeepsOneConnectionAndItsDeliveredHeightCurrent) {
+  const size_t frame_count = chain.loop.frame_count;
+  for (int step = 0; step < 100; ++step) {
+    chain.loop.run_for(97ms);
+    ASSERT_LE(chain.get_height(), *trader.client->get_delivered_height(account) + 19);
+    ASSERT_EQ(trader.client->get_status().state, ClientState::live);
+    ASSERT_LT(trader.client->get_status().age, 1200ms);
+  }
+  // Eleven heartbeats, and three requests for the age with their replies.
+  EXPECT_LE(chain.loop.frame_count - frame_count, 11 + 2 * 3);
+  EXPECT_EQ(other_frame_count, 0);
+}
+
+TEST_F(HeartbeatTest, AnIdleClientMovesToTheNewEpochKey) {
+  chain.is_epoch_ending = true;
+  chain.loop.run_for(2 * protocol::previous_key_blocks * 50ms);
+  trader.submit(account);
+  ASSERT_TRUE(trader.wait_until_resolved());
+  EXPECT_EQ(trader.saved, trader.submitted);
+  EXPECT_THAT(trader.errors, IsEmpty());
+}
+
+TEST_F(HeartbeatTest, AnIdleClientLeavesASilentValidatorAndThenNeedsOnlyTheNext) {
+  chain.loop.silent_ports.insert(ScriptedChain::get_port(0));
+  chain.loop.run_for(1700ms);
+  EXPECT_NE(trader.client->get_status().validator.value_or(0), 0);
+  size_t statement_count = 0;
+  intercept_messages<protocol::DropReply>(chain, 7, [&](const auto& /*reply*/) { return ++statement_count > 0; });
+  chain.loop.run_for(10s);
+  EXPECT_EQ(statement_count, 0);
+}
+
+TEST_F(HeartbeatTest, AnIdleClientReportsAHaltAndAccusesNobodyAfterIt) {
+  chain.is_halted = true;
+  chain.loop.run_for(2s);
+  EXPECT_EQ(trader.client->get_status().state, ClientState::stalled);
+  chain.loop.run_for(8s);
+  chain.is_halted = false;
+  chain.loop.run_for(10s);
+  EXPECT_EQ(trader.client->get_status().state, ClientState::live);
+  EXPECT_THAT(trader.errors, testing::Each(HasSubstr("no recent block")));
+}
+
+TEST_F(HeartbeatTest, OneValidatorProvesADrop) {
+  chain.is_losing_batches = true;
+  trader.submit(account);
+  chain.loop.run_for(1500ms);
+  EXPECT_EQ(trader.dropped, trader.submitted);
+  EXPECT_EQ(other_frame_count, 0);
+}
+
+TEST_F(HeartbeatTest, ADropIsProvenInAHaltBeforeTheNextHeartbeat) {
+  chain.is_losing_batches = chain.is_halted = true;
+  trader.submit(account);
+  chain.loop.run_for(10ms);
+  for (uint64_t count = 0; count < protocol::max_expiry_blocks; ++count) chain.make_block();
+  chain.loop.run_for(2s);
+  EXPECT_EQ(trader.dropped, trader.submitted);
+}
+
+TEST_F(HeartbeatTest, AWithheldUpdateArrivesWithinTwoSeconds) {
+  chain.validators[0].is_denying_updates = true;
+  filter_own_messages([](const auto& message) { return !is_of<protocol::ProvenUpdates>(message); });
+  const Height height = make_update();
+  chain.loop.run_for(2s);
+  EXPECT_THAT(trader.update_heights, ElementsAre(height));
+}
+
+TEST_F(HeartbeatTest, AValidatorThatWithholdsHeartbeatsTooIsLeftWithinTwoSeconds) {
+  chain.validators[0].is_denying_updates = true;
+  filter_own_messages(
+      [](const auto& message) { return !is_of<protocol::ProvenUpdates>(message) && !is_of<ProvenHeartbeats>(message); });
+  const Height height = make_update();
+  chain.loop.run_for(2s);
+  EXPECT_THAT(trader.errors, ElementsAre(HasSubstr("withheld a heartbeat")));
+  EXPECT_THAT(trader.update_heights, ElementsAre(height));
+}
+
+TEST_F(HeartbeatTest, AValidatorThatNeverSendsAHeartbeatHidesNoUpdate) {
+  chain.validators[0].is_denying_updates = true;
+  filter_own_messages(
+      [](const auto& message) { return !is_of<protocol::ProvenUpdates>(message) && !is_of<ProvenHeartbeats>(message); });
+  TestClient other(chain, 2);
+  other.add_account({make_test_key(0)});
+  const Height height = make_update();
+  ASSERT_TRUE(chain.loop.run_until([&] { return !other.update_heights.empty(); }, 4500ms));
+  EXPECT_THAT(other.update_heights, ElementsAre(height));
+}
+
+TEST_F(HeartbeatTest, AValidatorThatShowsOneOldResultAsNewIsLeftWithinTwoSeconds) {
+  const Height shown_height = trader.client->get_status().height;
+  filter_own_messages([&](ValidatorMessage& message) {
+    auto* status = std::get_if<protocol::Status>(&message);
+    if (status != nullptr) *status = {protocol::ChainState::live, status->epoch, shown_height, 0, std::nullopt};
+    return status != nullptr;
+  });
+  const Height height = make_update();
+  chain.loop.run_for(2s);
+  EXPECT_NE(trader.client->get_status().validator, 0);
+  EXPECT_THAT(trader.update_heights, ElementsAre(height));
+}
+
+TEST_F(HeartbeatTest, AForgedHeartbeatDropsNoSavedOrder) {
+  chain.validators[0].is_denying_updates = true;
+  filter_own_messages([](ValidatorMessage& message) {
+    if (auto* proven = std::get_if<ProvenHeartbeats>(&message)) proven->heartbeats.at(0).update_height = {};
+    return !is_of<protocol::ProvenUpdates>(message);
+  });
+  trader.submit(account);
+  ASSERT_TRUE(trader.wait_until_resolved());
+  EXPECT_EQ(trader.saved, trader.submitted);
+  EXPECT_THAT(trader.errors, ElementsAre(HasSubstr("heartbeats are not under the result")));
+}
+
+TEST_F(HeartbeatTest, OneValidatorProvesTheAccountAndTheMarkets) {
+  chain.open_order_count = protocol::max_heartbeat_order_count;
+  const Height height = make_update();
+  const AccountSnapshot snapshot = read_account(trader).value();
+  EXPECT_EQ(snapshot.height, height);
+  EXPECT_THAT(snapshot.view.open_orders, SizeIs(chain.open_order_count));
+  EXPECT_THAT(read_account(trader, AccountDetail::summary).value().view.open_orders, IsEmpty());
+  EXPECT_EQ(read_markets(trader).value().markets.at(0).parameters.name, "BTCUSDC");
+  EXPECT_EQ(other_frame_count, 0);
+}
+
+TEST_F(HeartbeatTest, AFirstReadWaitsForAHeartbeatFromAfterTheStart) {
+  for (uint64_t seed = 2; seed < 6; ++seed) {
+    chain.loop.run_for(230ms);
+    const Height height = chain.get_height();
+    TestClient other(chain, seed);
+    other.add_account({make_test_key(0)});
+    EXPECT_GE(read_account(other).value().height, height);
+  }
+  EXPECT_EQ(other_frame_count, 0);
+}
+
+// C37.
+TEST_F(HeartbeatTest, AFirstReadSucceedsInAHaltWithOneValidatorLeft) {
+  chain.is_halted = true;
+  const Height height = make_update();
+  chain.make_block();
+  silence_other_validators();
+  chain.loop.run_for(3s);
+  TestClient other(chain, 2);
+  ASSERT_TRUE(other.client->add_account({make_test_key(0)}));
+  for (TestClient* reader : {&trader, &other}) {
+    EXPECT_GE(read_account(*reader).value().height, height);
+    EXPECT_EQ(read_markets(*reader).value().height, chain.get_height());
+  }
+}
+
+TEST_F(HeartbeatTest, ALongListOfOrdersIsConfirmedByVotesAndItsSummaryIsProven) {
+  chain.open_order_count = protocol::max_heartbeat_order_count + 1;
+  make_update();
+  EXPECT_EQ(read_account(trader, AccountDetail::summary).value().view.balance, Money(7));
+  EXPECT_EQ(other_frame_count, 0);
+  EXPECT_THAT(read_account(trader).value().view.open_orders, SizeIs(chain.open_order_count));
+}
+
+TEST_F(HeartbeatTest, AForgedViewIsRejected) {
+  expect_forged_read_is_rejected("does not match its heartbeat",
+                                 [](ProofReply& reply) { reply.account.view.balance = Money(1000); });
+}
+
+TEST_F(HeartbeatTest, AForgedViewWithItsHashIsRejected) {
+  expect_forged_read_is_rejected("not under the result", [](ProofReply& reply) {
+    reply.account.view.balance = Money(1000);
+    reply.account.proof.heartbeats.at(0).view_hash = protocol::compute_view_hash(encode(reply.account.view));
+  });
+}
+
+TEST_F(HeartbeatTest, AProofOfAnotherAccountIsRejected) {
+  TestClient other(chain, 2);
+  const protocol::AccountId other_account = other.add_account({make_test_key(1)});
+  chain.loop.run_for(1s);
+  const protocol::ProvenAccount proven = record_proof(other, other_account, AccountDetail::summary);
+  expect_forged_read_is_rejected("does not match the read", [&](ProofReply& reply) { reply.account = proven; });
+}
+
+TEST_F(HeartbeatTest, AProofFromBeforeTheLatestUpdateIsRejected) {
+  const protocol::ProvenAccount proven = record_proof(trader, account, AccountDetail::summary);
+  make_update();
+  chain.loop.run_for(10ms);
+  expect_forged_read_is_rejected("does not match the read", [&](ProofReply& reply) { reply.account = proven; });
+}
+
+TEST_F(HeartbeatTest, AProofWithoutTheOrdersDoesNotPassForAnEmptyList) {
+  chain.open_order_count = protocol::max_heartbeat_order_count + 1;
+  chain.is_halted = true;
+  make_update();
+  const protocol::ProvenAccount proven = record_proof(trader, account, AccountDetail::summary);
+  filter_own_messages([&](ValidatorMessage& message) {
+    if (const auto* reply = std::get_if<protocol::DigestReply>(&message)) message = ProofReply{reply->request_id, proven};
+    return true;
+  });
+  EXPECT_THAT(read_account(trader).value().view.open_orders, SizeIs(chain.open_order_count));
+  EXPECT_THAT(trader.errors, testing::Contains(HasSubstr("does not match the read")));
+}
+
+TEST_F(HeartbeatTest, ASupersededProofIsNotReturned) {
+  const protocol::ProvenAccount proven = record_proof(trader, account, AccountDetail::summary);
+  chain.loop.run_for(2s);
+  intercept_messages<ProofReply>(chain, 2, [&](ProofReply& reply) { return (reply.account = proven), true; });
+  EXPECT_GT(read_account(trader).value().height, proven.proof.certificate.header.height);
+}
+
+TEST_F(HeartbeatTest, ValidatorsThatWithholdProofsDelayOnlyOneRead) {
+  intercept_messages<ProofReply>(chain, 2, [](const auto& /*reply*/) { return false; });
+  ASSERT_TRUE(read_account(trader));
+  const Instant start_time = chain.loop.get_now();
+  ASSERT_TRUE(read_account(trader));
+  EXPECT_LT(chain.loop.get_now() - start_time, 100ms);
+}
+
+TEST_F(HeartbeatTest, ForgedMarketsAreRejected) {
+  const std::array<std::function<void(protocol::ProvenMarkets&)>, 3> forgeries{
+      [](auto& markets) { markets.parameters.at(0).name = "FORGED"; },
+      [](auto& markets) { markets.statuses.at(0).oracle_price = protocol::Price(9); },
+      [](auto& markets) { markets.statuses.clear(); }};
+  for (const auto& forge : forgeries) {
+    intercept_messages<protocol::MarketsReply>(chain, 2, [&](protocol::MarketsReply& reply) {
+      forge(reply.markets.value());
+      return true;
+    });
+    TestClient other(chain, 2);
+    EXPECT_EQ(encode(read_markets(other).value().markets), encode(chain.markets));
+    EXPECT_THAT(other.errors, testing::Contains(HasSubstr("the markets do not match")));
+  }
+}
+
+TEST_F(HeartbeatTest, ChangedMarketsArePushedAlsoAfterAMoveAndParametersOnlyWhenTheyChange) {
+  size_t parameter_push_count = 0;
+  intercept_messages<protocol::ProvenMarkets>(chain, 1, [&](const protocol::ProvenMarkets& markets) {
+    parameter_push_count += markets.parameters.empty() ? 0 : 1;
+    return true;
+  });
+  const auto expect_push = [&] {
+    chain.loop.run_for(200ms);
+    EXPECT_EQ(encode(trader.pushed_markets.at(trader.pushed_markets.size() - 1).markets), encode(chain.markets));
+  };
+  trader.client->subscribe_to_markets();
+  expect_push();
+  expect_push();
+  EXPECT_THAT(trader.pushed_markets, SizeIs(1));
+  for (int step = 1; step <= 20; ++step) {
+    chain.markets[0].status.oracle_price = protocol::Price(step);
+    chain.loop.run_for(50ms);
+  }
+  expect_push();
+  EXPECT_THAT(trader.pushed_markets, SizeIs(testing::AllOf(testing::Ge(10), testing::Le(12))));
+  EXPECT_EQ(parameter_push_count, 1);
+  chain.markets.resize(2);
+  expect_push();
+  chain.validators[0].ingress.reset();
+  chain.markets[1].status.oracle_price = protocol::Price(5);
+  expect_push();
+}
+
+TEST_F(HeartbeatTest, AForgedPushOfTheMarketsIsRejected) {
+  intercept_messages<protocol::ProvenMarkets>(chain, 1, [](protocol::ProvenMarkets& markets) {
+    markets.statuses.at(0).oracle_price = protocol::Price(9);
+    return true;
+  });
+  trader.client->subscribe_to_markets();
+  chain.loop.run_for(200ms);
+  EXPECT_THAT(trader.errors, ElementsAre(HasSubstr("the markets do not match")));
+  EXPECT_EQ(encode(trader.pushed_markets.at(0).markets), encode(chain.markets));
+}
+
+}  // namespace
+}  // namespace tuvalo::client
