@@ -1,6 +1,6 @@
 // P5: runs that differ only in the contents of their orders must show the same public numbers. The simulator gives them
 // the same timing, so everything is compared exactly: the size of every file, and the reply of every endpoint that
-// docs/http-api.md lists, with every metric.
+// docs/http-api.md lists, with every metric. So is what heartbeats show a trader of the other accounts.
 #include <gmock/gmock.h>
 
 #include <cmath>
@@ -88,6 +88,7 @@ std::string remove_process_baseline(const std::string& line) {
 class ScriptedRun final : client::Listener {
  public:
   explicit ScriptedRun(const Script& script) {
+    record_heartbeats(cluster_.hosts[0]);
     start_chain();
     for (uint64_t index = 0; index < action_count; ++index) {
       loop_.post([this, next = script(index)] {
@@ -155,6 +156,19 @@ class ScriptedRun final : client::Listener {
                                                              encode_bundle(std::vector(burst.bundle_size, action)),
                                                              process_.get_random().generate_bytes<16>())));
     }
+  }
+
+  // The index of a leaf, and so the length of its path, is uniform. execution/state_views_test.cpp covers that.
+  void record_heartbeats(const Host& host) {
+    cluster_.fabric.edit_conditions(host.id).filter = [this](HostId, uint16_t server_port, net::SharedFrame frame) {
+      if (server_port != client_port) return frame;
+      const auto message = decode<ValidatorMessage>(*frame);
+      if (const auto* proven = message ? std::get_if<ProvenHeartbeats>(&*message) : nullptr) {
+        view[fmt::format("heartbeats of height {}", proven->certificate.header.height)] =
+            fmt::format("{} of {} leaves", proven->heartbeats.size(), proven->proof.leaf_count);
+      }
+      return frame;
+    };
   }
 
   void record_files(Host& host) {
@@ -247,6 +261,7 @@ std::vector<std::pair<std::string, std::string>> list_differences(const Scripted
 TEST(Leak, PublicNumbersDoNotDependOnOrderContents) {
   const ScriptedRun control([](uint64_t index) -> ScriptedAction { return {0, CancelOrder{index + 1}}; });
   ASSERT_THAT(control.view, testing::Contains(testing::Pair(testing::_, "tuvalo_snapshots_downloaded_total 1")));
+  ASSERT_THAT(control.view, testing::Contains(testing::Key(testing::StartsWith("heartbeats"))));
   for (const auto& [script_name, script] : scripts) {
     SCOPED_TRACE(script_name);
     const ScriptedRun run(script);

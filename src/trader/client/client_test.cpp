@@ -220,6 +220,7 @@ TEST_F(ClientTest, RefusalIsProvisionalUntilTheDrop) {
 
 TEST(DropProof, SlowHandshakesDoNotMakeTheClientAskEveryValidator) {
   ScriptedChain chain{21};
+  chain.has_heartbeats = false;
   TestClient trader(chain);
   const AccountId account = trader.add_account({make_test_key(0)});
   chain.validators[0].free_counts = {};

@@ -53,12 +53,11 @@ TEST_F(DirectPathTest, LinksExistOnlyWhileTheClientIsBusy) {
     trader.submit(account);
     chain.loop.run_for(100ms);
   }
-  constexpr size_t one_honest_count = 3;
-  EXPECT_EQ(count_connections(), one_honest_count);
+  EXPECT_EQ(count_connections(), 1);
   send_orders_for(200ms);
   EXPECT_EQ(count_connections(), 7);
   chain.loop.run_for(63s);
-  EXPECT_EQ(count_connections(), one_honest_count);
+  EXPECT_EQ(count_connections(), 1);
   EXPECT_THAT(trader.errors, IsEmpty());
 }
 

@@ -214,6 +214,7 @@ TEST_F(LaggingValidatorTest, AnOverstatedAgeDoesNotExtendAnExpiry) {
 }
 
 TEST_F(LaggingValidatorTest, AMoveWithoutANewBlockDoesNotEndAStall) {
+  chain.has_heartbeats = false;  // Each would show a new block.
   TestClient trader(chain, 1, nullptr, PromisePath::direct);
   trader.add_account({make_test_key(0)});
   chain.loop.run_for(1500ms);

@@ -144,6 +144,27 @@ TEST_F(IngressTest, ServesNothingOfAnAccountThatIsNotLoggedIn) {
   EXPECT_THAT(other.collect<DropReply>().at(0).statement.accounts, IsEmpty());
 }
 
+TEST_F(IngressTest, GivesHeartbeatsAndProofsOnlyWithTheAccountsLogin) {
+  RawTrader other(chain, 1);
+  trader.log_in();
+  other.log_in();
+  chain.loop.run_for(1s);
+  for (RawTrader* sender : {&trader, &other}) sender->send(DigestRequest{AccountRequest{1, trader.account}, Height(0)});
+  EXPECT_THAT(trader.collect<ProofReply>(), SizeIs(1));
+  EXPECT_THAT(other.collect<ProofReply>(), IsEmpty());
+  EXPECT_EQ(std::get<ReadFailure>(other.collect<AccountReply>().at(0).result), ReadFailure::not_authorized);
+  EXPECT_THAT(other.collect<ProvenHeartbeats>().at(0).heartbeats,
+              ElementsAre(testing::Field(&Heartbeat::account, other.account)));
+}
+
+TEST_F(IngressTest, GivesNoProofBelowTheRequestedHeight) {
+  trader.log_in();
+  chain.loop.run_for(1s);
+  trader.send(DigestRequest{AccountRequest{1, trader.account}, chain.get_height() + 1});
+  EXPECT_THAT(trader.collect<ProofReply>(), IsEmpty());
+  EXPECT_THAT(trader.collect<AccountReply>(), SizeIs(1));
+}
+
 TEST_F(IngressTest, SignsNoDropStatementForAHeightItHasNotReached) {
   trader.log_in();
   trader.send(DropRequest{1, chain.get_epoch(), chain.get_height() + 1, {trader.account}});
@@ -379,13 +400,13 @@ TEST_F(IngressTest, MutatedFramesHarmNoOtherConnection) {
   for (size_t index = 1; index <= 2000; ++index) {
     RawTrader sender(chain, index);
     sender.log_in();
-    const std::array<TraderMessage, 9> messages{sender.make_login_request(),
+    const std::array<TraderMessage, 11> messages{sender.make_login_request(),
                                                 Submit{{sender.sealer.seal(sender.prove(sender.sign()))}},
                                                 StatusRequest{},
                                                 UpdatesRequest{sender.account},
                                                 DropRequest{1, chain.get_epoch(), Height(1), {sender.account}},
                                                 AccountRequest{1, sender.account},
-                                                MarketsRequest{},
+                                                MarketsRequest{}, MarketsSubscription{}, DigestRequest{AccountRequest{1, sender.account}, Height(0)},
                                                 sender.make_promise_request(1),
 
                                                 Subscribe{true, true}};
