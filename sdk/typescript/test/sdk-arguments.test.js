@@ -42,7 +42,7 @@ test("C56: an unknown option, an unknown event and a value of the wrong type are
     [() => new sdk.Trader({ ...traderOptions, timeoutMs: "5" }), /options.timeoutMs must be a number/],
     [() => new sdk.Trader({ ...traderOptions, seeds: "127.0.0.1:1" }), /options.seeds must be an array/],
     [() => new sdk.Trader({ ...traderOptions, signer: keys.viewerKey }), /options.signer has the unknown field/],
-    [() => trader.on("fill", assert.fail), /the event must be one of update, status, .*not fill/],
+    [() => trader.on("fill", assert.fail), /the event must be one of update, markets, status, .*not fill/],
     [() => trader.readAccount(keys.accountId), /readAccount\(\) takes no argument 1/],
     [() => trader.placeOrder({ ...order, reduceOnly: "true" }), /reduceOnly: expected one of false, true/],
     [() => trader.placeOrder(order).waitUntilFinal({ timeoutMs: 5 }), /timeoutMs must be a number/],

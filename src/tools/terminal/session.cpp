@@ -102,7 +102,8 @@ Result<protocol::AccountSnapshot> Session::read_account_summary() {
 }
 
 std::future<Result<protocol::AccountSnapshot>> Session::start_account_read() {
-  return std::async(std::launch::async, [this] { return trader_->read_account(); });
+  // Votes confirm this detail at once, whereas a first proof can wait 1 s for a heartbeat.
+  return std::async(std::launch::async, [this] { return trader_->read_account(protocol::AccountDetail::with_used_ids); });
 }
 
 Result<> Session::require_live_chain() {
