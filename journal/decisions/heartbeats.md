@@ -1,0 +1,64 @@
+# Heartbeats: results certify state and absence
+
+## Problem
+
+No proof covered an account's state, or the absence of an update. So a read needed identical bytes from a third of stake, and every client asked
+a third of stake for its latest update every 2 s. On 7 validators, 10,000 idle clients cost each 4,300 connections and a third of a core. For 40,000
+clients on 21 validators that extrapolates to 15,000 connections each. No benchmark showed it, because the load generator turned the check off.
+
+## Design
+
+Each result has a `heartbeat_root` and a `markets_hash`. A heartbeat is a salted leaf with the account, the height of its latest update and the hash
+of its valued view. An account has one every 896 ms of block time, and one in each block that updates it. The validator pushes the scheduled ones, and
+holds the last period's trees in memory to answer reads. [docs/protocol.md](../../docs/protocol.md#heartbeats) has the rules.
+
+Where this differs from [the paper design](protocol-version-4-formats.md):
+
+| Paper | Built | Why |
+|---|---|---|
+| Leaves in the update tree | A tree of their own | A stored block must give paths for its updates, so it would have had to keep the heartbeats' hashes. Now history grows only by the header's fields |
+| A period in blocks | 64 slots of 14 ms of block time | With slow blocks a client could not tell a late heartbeat from a withheld one. By block time the validator's own certificate proves that it owes one. 896 ms plus a block stays below the idle probe's 1 s |
+| Scheduled only | Also with each update | Otherwise a read after an order waits 0.45 s on average, and a halt hides the last 0.9 s |
+| The stored state, valued by the client | The valued view | The margin rules would exist three times. The other option was not measured |
+| A homomorphic hash over open orders | Up to 128 orders in the view, and votes for more | See below |
+| A secret phase | A hash of the account's key and stealth keys | One from the epoch secret changes at each epoch, which doubles one gap. One from the index counts registrations, and one from the id shows 6 bits of it to a watcher of the connection |
+
+Rejected: a root that validators sign apart from the result. It would be off the path to finality, but needs a gossip protocol and a second
+certificate, and a validator that restarts alone in a halt would have no proof.
+
+### What still needs a third of stake
+
+The plan was to delete the reads by votes. They remain for unregistered accounts, more than 128 open orders, and used ids:
+
+- An account may hold 131,072 orders and 16,384 runs of used ids. Hashing the runs takes about 0.2 ms (estimated), so 5,000 active gateways would cost each validator a core.
+- A cache by update height is right only if nothing changes without an update, and a mistake there is a result mismatch.
+- A sum of hashes can be forged with Wagner's algorithm. A lattice hash has 2 KB per account, and a curve point costs more than the order.
+- A commitment on request, by an action or a record, fails in a halt, which is when a maker most needs the list.
+
+So the request offsets, the certificate relay and the refusal search stay too. No registered client uses them unless it makes such a read, or the chain halts.
+
+### A validator that shows an old chain
+
+A validator can send true heartbeats ever later, with an age of zero. The old check caught that by other validators' certificates. Now the client compares
+block time with its monotonic clock, and moves once if they part by 1 s. Asking a third of stake at that point was rejected: an overloaded chain would
+get eight handshakes from every client. After a move the estimate starts afresh, so two faulty validators in a row can keep a constant lag.
+
+A first read waits for a heartbeat from after the client's start. The first version did not, and a faulty validator could then have hidden an update
+between the heartbeat and the height from which updates are delivered, for good.
+
+### The predicted funding rate is not published
+
+It is the running mean of the premium, so two consecutive values give one block's impact prices, which are order contents (P5). A hash would not hide it either.
+It needs a value that the exchange rounds and refreshes rarely.
+
+## Cost
+
+FIGURES
+
+## Costs elsewhere
+
+- A light client learns of a drop up to 0.9 s later. A direct client still asks for statements, since it has the links.
+- The first read after connecting waits up to 1 s, on a chain of over 256 accounts.
+- A replay computes the heartbeats again, so an idle chain's history is slower to replay.
+- Clients of one process no longer share probes. That option also kept thousands of starting clients from opening second connections. Without it, 476 of a shard's
+  13,333 clients logged in on 3 cores, so the load generator now starts 64 at a time.
