@@ -33,7 +33,7 @@ add_executable(sim_test clocks_test.cpp cluster_test.cpp epochs_test.cpp leak_te
 target_compile_definitions(sim_test PRIVATE TUVALO_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}")
 target_link_libraries(sim_test PRIVATE simulator swarm GTest::gmock GTest::gtest_main)
 set(verify_items _ZN6tuvalo6crypto12verify_itemsESt4spanIKNS0_16VerificationItemELm18446744073709551615EEj)
-set(apply_block _ZN6tuvalo9execution5State5applyERKSt10shared_ptrIKNS0_11OpenedBlockEE)
+set(apply_block _ZN6tuvalo9execution5State5applyERKSt10shared_ptrIKNS0_11OpenedBlockEERNS_10WorkerPoolE)
 set(follow_block _ZN6tuvalo9execution5State12follow_blockERKSt10shared_ptrIKNS0_11OpenedBlockEE)
 add_executable(peak_model peak_model.cpp load_generator.cpp)
 target_link_libraries(peak_model PRIVATE simulator swarm CLI11::CLI11)

@@ -19,7 +19,7 @@ ProcessorTime::ProcessorTime(Scheduler& simulation_scheduler) : scheduler(simula
 ProcessorTime::~ProcessorTime() { instance = nullptr; }
 
 using VerifyItems = std::vector<bool>(std::span<const crypto::VerificationItem>, uint32_t);
-using ApplyBlock = execution::Effects(execution::State*, const execution::OpenedBlockPtr&);
+using ApplyBlock = execution::Effects(execution::State*, const execution::OpenedBlockPtr&, WorkerPool& pool);
 using FollowBlock = void(execution::State*, const execution::OpenedBlockPtr&);
 VerifyItems verify_items_untimed asm("__real_" TUVALO_VERIFY_ITEMS_SYMBOL);
 VerifyItems verify_items_timed asm("__wrap_" TUVALO_VERIFY_ITEMS_SYMBOL);
@@ -33,9 +33,10 @@ std::vector<bool> verify_items_timed(std::span<const crypto::VerificationItem> i
   return verify_items_untimed(items, proof_iteration_count);
 }
 
-execution::Effects apply_block_timed(execution::State* state, const execution::OpenedBlockPtr& block) {
+execution::Effects apply_block_timed(execution::State* state, const execution::OpenedBlockPtr& block,
+                                     WorkerPool& pool) {
   charge_running_thread(&ProcessorTime::execution_duration, block->order_count);
-  return apply_block_untimed(state, block);
+  return apply_block_untimed(state, block, pool);
 }
 
 void follow_block_timed(execution::State* state, const execution::OpenedBlockPtr& block) {

@@ -144,7 +144,9 @@ async function retryAfterTheChainForgotTheId() {
     const placeNext = () =>
       other.placeOrder({ ...order, price: order.price / 2n, clientOrderId: (clientOrderId += 1000n) });
     await Promise.all(Array.from({ length: 200 }, () => placeNext().waitUntilFinal(timeoutMs)));
-    return (await other.readAccountWithUsedIds()).usedIdRuns.every(({ first }) => first !== BigInt(forgotten.chainOrderId));
+    return (await other.readAccountWithUsedIds()).usedIdRuns.every(
+      ({ first }) => first !== BigInt(forgotten.chainOrderId),
+    );
   }).finally(() => other.close());
   await devnet.pruneUpdates();
   // The statement would reveal the order, since it filled.

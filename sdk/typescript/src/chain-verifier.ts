@@ -169,7 +169,9 @@ export class ChainVerifier {
     const [heartbeat, ...others] = proof.heartbeats;
     const viewHash = computeTaggedHash("tuvalo/account-view", encode(AccountView, view));
     if (heartbeat === undefined || others.length > 0 || !equalBytes(heartbeat.viewHash, viewHash)) {
-      throw new VerificationError(`the account does not match its heartbeat of height ${proof.certificate.header.height}`);
+      throw new VerificationError(
+        `the account does not match its heartbeat of height ${proof.certificate.header.height}`,
+      );
     }
     return heartbeat;
   }

@@ -298,7 +298,9 @@ export class Session {
     if (this.isStalled || ageMs > stallAgeMs) this.lagMonitor.onStall(performance.now());
     if (height !== this.head.height || statusRequestTimeMs === undefined) return;
     if (this.lagMonitor.detectLag(Number(this.head.timeMs), Number(ageMs), statusRequestTimeMs))
-      throw new Error(`it gives the age ${ageMs} ms for the block of height ${height}, which is older by the client's clock`);
+      throw new Error(
+        `it gives the age ${ageMs} ms for the block of height ${height}, which is older by the client's clock`,
+      );
   }
 
   private updateSynchronization(link: ValidatorLink): void {

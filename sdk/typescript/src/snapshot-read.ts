@@ -179,7 +179,8 @@ export class SnapshotRead {
     }
     if (this.canAnswer(new Set(targets.map(({ validator }) => validator)))) return targets;
     // In a stall, any validator that has not voted may still have a proof, or show that the client is not cut off.
-    const hasVoted = (validator: number) => [...this.votes.values()].some(({ validators }) => validators.has(validator));
+    const hasVoted = (validator: number) =>
+      [...this.votes.values()].some(({ validators }) => validators.has(validator));
     return this.hasWaitedInStall(lowerHeightDelayMs) ? targets.filter(({ validator }) => !hasVoted(validator)) : [];
   }
 
@@ -192,8 +193,13 @@ export class SnapshotRead {
     const { account, session } = this.context;
     const timeoutMs = session.scaleTimeout(requestTimeoutMs);
     const requestId = link.allocateRequestId();
-    if (this.subject === "markets") return link.requestReply({ kind: "marketsRequest", requestId }, "marketsReply", timeoutMs);
-    const request = { kind: this.subject === "summary" ? "accountSummaryRequest" : "accountRequest", requestId, account } as const;
+    if (this.subject === "markets")
+      return link.requestReply({ kind: "marketsRequest", requestId }, "marketsReply", timeoutMs);
+    const request = {
+      kind: this.subject === "summary" ? "accountSummaryRequest" : "accountRequest",
+      requestId,
+      account,
+    } as const;
     return link.requestReply(
       { kind: "digestRequest", request, minProofHeight: this.minProofHeight },
       ["proofReply", "accountReply", "digestReply"],
@@ -233,7 +239,8 @@ export class SnapshotRead {
       if (session.isStalled && this.roundCount > 1) this.minProofHeight = undefined;
       return undefined;
     }
-    if (height >= firstReadHeight || this.hasWaitedInStall(lowerHeightDelayMs)) return { height, ...reply.view, usedIdRuns: [] };
+    if (height >= firstReadHeight || this.hasWaitedInStall(lowerHeightDelayMs))
+      return { height, ...reply.view, usedIdRuns: [] };
     if (this.heartbeatDueTimeMs === undefined) {
       const waitMs = Number(timeMs + heartbeatPeriodMs - session.head.timeMs);
       this.heartbeatDueTimeMs = performance.now() + waitMs + hedgeDelayMs;

@@ -133,7 +133,15 @@ const checkTraderOptions = createArgumentCheck("new Trader", {
   }),
 });
 // The last three are those of every EventEmitter.
-const checkEventName = oneOf(["update", "markets", "status", "validatorFailure", "error", "newListener", "removeListener"]);
+const checkEventName = oneOf([
+  "update",
+  "markets",
+  "status",
+  "validatorFailure",
+  "error",
+  "newListener",
+  "removeListener",
+]);
 const checkExpiryBlocks = optional(integerIn(1, maxExpiryBlocks));
 const submitFields = { expiryBlocks: checkExpiryBlocks, requiresPredecessor: optional(anyBoolean) };
 const orExpiryBlocks =
@@ -387,9 +395,7 @@ export class Trader extends EventEmitter<TraderEvents> {
       if (answer !== undefined) return answer;
       if (read.isOverQuota) throw new Error("over_quota");
       const cause = read.hasVotes ? "more than a third of stake did not confirm" : "no validator proved";
-      throw new Error(
-        `${cause} an answer at height ${read.minHeight} or above; ${this.describeStatus()}`,
-      );
+      throw new Error(`${cause} an answer at height ${read.minHeight} or above; ${this.describeStatus()}`);
     };
     const getExtensionMs = () => Math.min(read?.transferMs ?? 0, maxReadExtensionMs);
     const result = await this.useLink(`reading the ${name}`, runRound, getExtensionMs, runRound);

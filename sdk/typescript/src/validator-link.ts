@@ -13,7 +13,12 @@ import type { OpenTransport, Transport } from "./transport.js";
 
 const maxTransferPauseMs = 500;
 const maxTransferTimeoutMs = 256_000;
-const longReplyKinds: readonly ValidatorMessage["kind"][] = ["updatesReply", "accountReply", "proofReply", "marketsReply"];
+const longReplyKinds: readonly ValidatorMessage["kind"][] = [
+  "updatesReply",
+  "accountReply",
+  "proofReply",
+  "marketsReply",
+];
 
 /** What all the links of one client share. */
 export interface LinkContext {
@@ -237,7 +242,8 @@ export class ValidatorLink {
       if (message.kind === "epochProofs")
         for (const proof of message.proofs) this.context.verifier.addEpochProof(proof);
       if (message.kind === "status") this.recordStatus(message);
-      if (message.kind === "provenUpdates" || message.kind === "provenHeartbeats") this.height = message.certificate.header.height;
+      if (message.kind === "provenUpdates" || message.kind === "provenHeartbeats")
+        this.height = message.certificate.header.height;
       this.onMessage?.(message);
       for (const waiter of this.waiters) if (waiter.accept(message)) this.waiters.delete(waiter);
     } catch (error) {

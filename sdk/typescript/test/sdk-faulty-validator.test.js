@@ -49,19 +49,19 @@ test("K13: validators that are never at one height together confirm reads", asyn
 });
 
 for (const withheldKinds of [["provenUpdates"], ["provenUpdates", "provenHeartbeats"]]) {
-test(`K13: an idle trader gets an update without any ${withheldKinds.join(" or ")}`, async (context) => {
-  const openTransport = interceptMessages((message, address) => {
-    if (withheldKinds.includes(message.kind)) return undefined;
-    if (address !== addresses[0]) return message;
-    if (message.kind === "dropReply") return undefined;
-    return message.kind === "updatesReply" ? { ...message, blocks: [] } : message;
+  test(`K13: an idle trader gets an update without any ${withheldKinds.join(" or ")}`, async (context) => {
+    const openTransport = interceptMessages((message, address) => {
+      if (withheldKinds.includes(message.kind)) return undefined;
+      if (address !== addresses[0]) return message;
+      if (message.kind === "dropReply") return undefined;
+      return message.kind === "updatesReply" ? { ...message, blocks: [] } : message;
+    });
+    const idle = await connectTrader(context, devnet, keys, { openTransport, preferredValidator: 0 });
+    const sender = await connectTrader(context, devnet, keys);
+    const order = await makeOrder(sender, "buy", { timeInForce: "ioc" });
+    const { height } = await submitUntilSaved(() => sender.placeOrder(order, expiryBlocks));
+    await waitUntil("the withheld update is delivered", () => idle.updates.some((update) => update.height === height));
   });
-  const idle = await connectTrader(context, devnet, keys, { openTransport, preferredValidator: 0 });
-  const sender = await connectTrader(context, devnet, keys);
-  const order = await makeOrder(sender, "buy", { timeInForce: "ioc" });
-  const { height } = await submitUntilSaved(() => sender.placeOrder(order, expiryBlocks));
-  await waitUntil("the withheld update is delivered", () => idle.updates.some((update) => update.height === height));
-});
 }
 
 test("C34: a trader leaves a validator that gives high ages for new blocks", async (context) => {

@@ -90,7 +90,9 @@ test("C42: one validator's forged markets are not accepted while the others refu
     if (message.kind !== "marketsReply") return message;
     if (address === addresses[0]) message.markets.parameters[0].name = "FORGED";
     refusalEndTimeMs ??= performance.now() + 2000;
-    return address === addresses[0] || performance.now() > refusalEndTimeMs ? message : { ...message, markets: undefined };
+    return address === addresses[0] || performance.now() > refusalEndTimeMs
+      ? message
+      : { ...message, markets: undefined };
   });
   const trader = await connectTrader(context, devnet, keys, { openTransport, preferredValidator: 0 });
   assert.notEqual((await trader.readMarkets()).markets[0].parameters.name, "FORGED");

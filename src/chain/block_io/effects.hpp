@@ -72,7 +72,7 @@ struct Effects {
   std::vector<AccountActivity> activities;
   std::vector<StreamGap> stream_gaps;
   protocol::PublicResult public_result;
-  protocol::StateRoots state_roots;  // The Settler adds those of `state_views`.
+  protocol::StateRoots state_roots;               // The Settler adds those of `state_views`.
   std::shared_ptr<const StateViews> state_views;  // null in protocol versions 1 to 3
   std::optional<protocol::PendingEpoch> pending_epoch;
   std::optional<protocol::EpochInfo> next_epoch;

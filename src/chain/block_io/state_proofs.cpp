@@ -21,8 +21,8 @@ std::vector<uint32_t> sort_indexes(size_t count, const auto& get_bytes) {
 StateProofs::StateProofs(std::shared_ptr<const StateViews> views)
     : views_(std::move(views)), leaf_indexes_(get_entries().size()) {
   const std::vector<HeartbeatEntry>& entries = get_entries();
-  indexes_by_account_ =
-      sort_indexes(entries.size(), [&](uint32_t index) -> const AccountId& { return entries[index].heartbeat.account; });
+  indexes_by_account_ = sort_indexes(
+      entries.size(), [&](uint32_t index) -> const AccountId& { return entries[index].heartbeat.account; });
 
   const auto get_leaf = [&](uint32_t index) -> const Hash& {
     return index < entries.size() ? entries[index].leaf : views_->dummy_leaves[index - entries.size()];
@@ -38,7 +38,9 @@ StateProofs::StateProofs(std::shared_ptr<const StateViews> views)
 }
 
 std::optional<uint32_t> StateProofs::find_index(const AccountId& account) const {
-  const auto get_account = [this](uint32_t index) -> const AccountId& { return get_entries()[index].heartbeat.account; };
+  const auto get_account = [this](uint32_t index) -> const AccountId& {
+    return get_entries()[index].heartbeat.account;
+  };
   const auto found = std::ranges::lower_bound(indexes_by_account_, account, {}, get_account);
   if (found == indexes_by_account_.end() || get_account(*found) != account) return std::nullopt;
   return *found;

@@ -213,6 +213,10 @@ bool Exchange::is_resting(AccountIndex account, const protocol::CancelOrder& can
 
 void Exchange::prefetch(std::span<const PendingAction> actions) const { prefetch_actions(*state_, actions); }
 
+void Exchange::prefetch_views(std::span<const AccountIndex> accounts) const {
+  exchange::prefetch_views(*state_, accounts);
+}
+
 void Exchange::prefetch_account(AccountIndex account) const {
   prefetch_objects(std::span<const Account>(&state_->accounts[account], 1));
 }

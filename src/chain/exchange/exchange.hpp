@@ -116,6 +116,8 @@ class Exchange {
   void prefetch(std::span<const PendingAction> actions) const;
   // The same for the reads of an existing account.
   void prefetch_account(AccountIndex account) const;
+  // The same for their views. Pass about 16 accounts.
+  void prefetch_views(std::span<const AccountIndex> accounts) const;
   // Removes and returns the trading fees collected since the last call. Fees that repaid bad debt are not among them.
   protocol::Money take_collected_fees();
 

@@ -79,6 +79,20 @@ void prefetch_positions(const Account& account, MarketId market) {
   }
 }
 
+void prefetch_views(const State& state, std::span<const AccountIndex> accounts) {
+  const auto get_first_positions = [&](AccountIndex account) {
+    const Positions& positions = state.accounts[account].positions;
+    return std::span(positions.begin(), std::min<size_t>(positions.get_count(), max_prefetched_positions));
+  };
+  for (const AccountIndex account : accounts) prefetch_objects(std::span<const Account>(&state.accounts[account], 1));
+  for (const AccountIndex account : accounts) prefetch_objects(get_first_positions(account));
+  for (const AccountIndex account : accounts) {
+    for (const Position& position : get_first_positions(account)) {
+      if (position.plain_orders.count > 0) prefetch_line(&state.books[position.plain_orders.first]);
+    }
+  }
+}
+
 void prefetch_actions(const State& state, std::span<const PendingAction> actions) {
   actions = actions.first(std::min(actions.size(), prefetch_batch_size));
   Batch batch;

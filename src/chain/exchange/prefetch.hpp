@@ -11,6 +11,9 @@ void prefetch_actions(const State& state, std::span<const PendingAction> actions
 // Prefetches all of an account's positions, or only that in `market` if it has many.
 void prefetch_positions(const Account& account, MarketId market);
 
+// Prefetches the accounts, their first positions and the first order of each of those.
+void prefetch_views(const State& state, std::span<const AccountIndex> accounts);
+
 // For a loop that works through accounts: call advance() once per account.
 class AccountPrefetcher {
  public:

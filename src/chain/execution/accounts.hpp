@@ -22,8 +22,8 @@ struct alignas(64) Account {
   protocol::Height update_height;
   uint32_t slot = 0;  // in Effects::accounts while the block at `update_height` is applied; not part of the state
   protocol::AccountId id{};
-
   uint8_t heartbeat_slot = 0;  // derived
+
   bool is_funded = false;
   protocol::Epoch note_epoch;
   uint64_t note_count = 0;  // in `note_epoch`

@@ -14,7 +14,7 @@ namespace {
 // Task sizes of roughly 100 to 400 µs.
 constexpr size_t task_account_count = 128;
 constexpr size_t task_dummy_count = 2048;
-constexpr size_t prefetch_distance = 4;
+constexpr size_t prefetch_account_count = 16;
 constexpr size_t reserved_view_bytes = 256;
 
 using SlotSet = std::bitset<heartbeat_slot_count>;
@@ -55,7 +55,11 @@ Bytes make_entries(const StateData& state, const crypto::EpochSecret& secret, co
   buffer.reserve(indexes.size() * reserved_view_bytes);
   std::vector<size_t> offsets{0};
   for (size_t i = 0; i < indexes.size(); ++i) {
-    if (i + prefetch_distance < indexes.size()) state.exchange.prefetch_account(indexes[i + prefetch_distance]);
+    if (i % prefetch_account_count == 0) {
+      const auto batch = indexes.subspan(i, std::min(prefetch_account_count, indexes.size() - i));
+      for (const AccountIndex next : batch) __builtin_prefetch(&state.accounts[next]);
+      state.exchange.prefetch_views(batch);
+    }
     const AccountIndex index = indexes[i];
     const Account& account = state.accounts[index];
     const bool has_open_orders = state.exchange.get_open_order_count(index) <= max_heartbeat_order_count;
@@ -86,8 +90,8 @@ std::shared_ptr<const StateViews> collect_state_views(const StateData& state, co
   const uint64_t height = state.cursor.height.value;
   const SlotSet due_slots = find_due_slots(previous_time_ms, state.time_ms);
   const std::vector<AccountIndex> indexes = select_accounts(state.accounts, due_slots, effects);
-  const size_t leaf_count = compute_leaf_count(state.accounts.get_count(), due_slots,
-                                               compute_update_leaf_count(effects), indexes.size());
+  const size_t leaf_count =
+      compute_leaf_count(state.accounts.get_count(), due_slots, compute_update_leaf_count(effects), indexes.size());
   views->entries.resize(indexes.size());
   views->buffers.resize((indexes.size() + task_account_count - 1) / task_account_count);
   views->dummy_leaves.resize(leaf_count - indexes.size());

@@ -161,9 +161,10 @@ struct Certificates {
   TUVALO_FIELDS(certificates)
 };
 
-using TraderMessage = std::variant<Hello, LoginRequest, Submit, StatusRequest, UpdatesRequest, DropRequest,
-                                   AccountRequest, MarketsRequest, AccountSummaryRequest, PromiseRequest, Subscribe,
-                                   DigestRequest, SnapshotRequest, CertificatesRequest, Certificates, MarketsSubscription>;
+using TraderMessage =
+    std::variant<Hello, LoginRequest, Submit, StatusRequest, UpdatesRequest, DropRequest, AccountRequest,
+                 MarketsRequest, AccountSummaryRequest, PromiseRequest, Subscribe, DigestRequest, SnapshotRequest,
+                 CertificatesRequest, Certificates, MarketsSubscription>;
 
 // From the validator.
 
@@ -358,8 +359,9 @@ struct DigestReply {
   TUVALO_FIELDS(request_id, height, digest)
 };
 
-using ValidatorMessage = std::variant<Disconnect, GenesisReply, EpochProofs, Status, LoginReply, Preconfirmation,
-                                      Refusals, ProvenUpdates, UpdatesReply, DropReply, AccountReply, MarketsReply,
-                                      LeaderSchedule, PromiseDeclined, OpenRound, DigestReply, Certificates, ProvenHeartbeats, ProofReply, ProvenMarkets>;
+using ValidatorMessage =
+    std::variant<Disconnect, GenesisReply, EpochProofs, Status, LoginReply, Preconfirmation, Refusals, ProvenUpdates,
+                 UpdatesReply, DropReply, AccountReply, MarketsReply, LeaderSchedule, PromiseDeclined, OpenRound,
+                 DigestReply, Certificates, ProvenHeartbeats, ProofReply, ProvenMarkets>;
 
 }  // namespace tuvalo::protocol

@@ -7,7 +7,8 @@
 
 namespace tuvalo::protocol {
 
-// Block time passes in ticks. A block has the scheduled heartbeats of the slot of each tick that began since its parent.
+// Block time passes in ticks. A block has the scheduled heartbeats of the slot of each tick that began since its
+// parent.
 inline constexpr uint64_t heartbeat_tick_ms = 14;
 inline constexpr uint64_t heartbeat_slot_count = 64;
 // With a block interval added, it is below the delay after which an idle client asks for a status.
@@ -34,7 +35,9 @@ struct Heartbeat {
 };
 
 // `encoding` is that of an AccountView.
-inline Hash compute_view_hash(ByteView encoding) { return crypto::compute_tagged_hash("tuvalo/account-view", encoding); }
+inline Hash compute_view_hash(ByteView encoding) {
+  return crypto::compute_tagged_hash("tuvalo/account-view", encoding);
+}
 
 inline Hash compute_markets_hash(const std::vector<MarketView>& markets) {
   return crypto::hash_encoded("tuvalo/markets", markets);

@@ -103,7 +103,8 @@ Result<protocol::AccountSnapshot> Session::read_account_summary() {
 
 std::future<Result<protocol::AccountSnapshot>> Session::start_account_read() {
   // Votes confirm this detail at once, whereas a first proof can wait 1 s for a heartbeat.
-  return std::async(std::launch::async, [this] { return trader_->read_account(protocol::AccountDetail::with_used_ids); });
+  return std::async(std::launch::async,
+                    [this] { return trader_->read_account(protocol::AccountDetail::with_used_ids); });
 }
 
 Result<> Session::require_live_chain() {

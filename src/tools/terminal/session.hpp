@@ -54,7 +54,8 @@ class Session : private client::Listener {
   [[nodiscard]] Result<> read_markets();
   // Reads the markets if none is named `name`.
   [[nodiscard]] Result<protocol::MarketId> find_market_id(std::string_view name);
-  [[nodiscard]] Result<protocol::AccountSnapshot> read_account(protocol::AccountDetail detail = protocol::AccountDetail::with_open_orders);
+  [[nodiscard]] Result<protocol::AccountSnapshot> read_account(
+      protocol::AccountDetail detail = protocol::AccountDetail::with_open_orders);
   [[nodiscard]] Result<protocol::AccountSnapshot> read_account_summary();
   // Does not block, and does not check the snapshot's markets.
   std::future<Result<protocol::AccountSnapshot>> start_account_read();

@@ -89,7 +89,8 @@ class Client {
   // of synchronize(), for which a read may wait 1 s. A read fails after 5 s unless a reply is arriving.
   virtual void read_account(const protocol::AccountId& account, protocol::AccountDetail detail,
                             std::function<void(Result<protocol::AccountSnapshot>)> on_read) = 0;
-  void read_account(const protocol::AccountId& account, std::function<void(Result<protocol::AccountSnapshot>)> on_read) {
+  void read_account(const protocol::AccountId& account,
+                    std::function<void(Result<protocol::AccountSnapshot>)> on_read) {
     read_account(account, protocol::AccountDetail::with_open_orders, std::move(on_read));
   }
   // Without AccountView::open_orders: use it for balances and positions.

@@ -12,7 +12,8 @@ void ConfirmedSnapshots::add_snapshot(const protocol::AccountId& account, Accoun
   Entry& entry = entries_[account];
   if (std::pair(snapshot.height, detail) >= std::pair(entry.snapshot.height, entry.detail)) entry = {detail, snapshot};
   if (entries_.size() <= max_entry_count) return;
-  entries_.erase(std::ranges::min_element(entries_, {}, [](const auto& other) { return other.second.snapshot.height; }));
+  entries_.erase(
+      std::ranges::min_element(entries_, {}, [](const auto& other) { return other.second.snapshot.height; }));
 }
 
 const AccountSnapshot* ConfirmedSnapshots::find_snapshot(const protocol::AccountId& account, AccountDetail detail,

@@ -26,8 +26,8 @@ struct Account {
   bool is_renewing_login = false;    // Its validator has ended its login, and has not accepted a new one.
   uint64_t login_primary_count = 0;  // Session::primary_count_ when the primary answered its login; 0 after a logout.
   protocol::Height update_height;    // Of its latest update that was delivered or missed, or that a login reply named.
-  protocol::Height read_height;  // Of the last read that was returned.
-  bool has_heartbeats = false;  // One has come, so the account is registered.
+  protocol::Height read_height;      // Of the last read that was returned.
+  bool has_heartbeats = false;       // One has come, so the account is registered.
   std::optional<uint64_t> heartbeat_time_ms;  // The block time of the last one under the current login at the primary.
 };
 
@@ -41,8 +41,8 @@ struct Context {
   // A deque, because listeners add accounts while the client refers to others.
   std::deque<Account> accounts;
   boost::unordered_flat_map<protocol::AccountId, AccountIndex, FixedBytesHash> account_indexes;
-  bool has_unsupported_epoch = false;  // From then on every connection fails with a message that names both versions.
-  protocol::Height resumed_height;     // The highest AccountOptions::resume_after.
+  bool has_unsupported_epoch = false;    // From then on every connection fails with a message that names both versions.
+  protocol::Height resumed_height;       // The highest AccountOptions::resume_after.
   protocol::Height synchronized_height;  // The head when Client::synchronize() last ended.
   // A primary with every account logged in has reached it, and so has announced every update up to it.
   protocol::Height subscribed_height;

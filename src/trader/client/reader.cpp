@@ -164,8 +164,8 @@ bool Reader::can_answer(const Read& read, const Validators& validators) const {
   return expects_proof ? !validators.empty() : has_honest_validator(validators);
 }
 
-// The first round asks as few validators as can answer, and later ones 2, 6, 14, ... more validators. Returns no request
-// while too few links are ready, because replies agree only if they are asked for together.
+// The first round asks as few validators as can answer, and later ones 2, 6, 14, ... more validators. Returns no
+// request while too few links are ready, because replies agree only if they are asked for together.
 std::map<ValidatorIndex, Reader::Request> Reader::choose_requests(const Read& read, Duration reply_timeout) {
   std::vector<protocol::ValidatorInfo> targets = links_.get_targets();
   std::ranges::stable_partition(targets, [&](const auto& target) { return last_confirmers_.contains(target.index); });

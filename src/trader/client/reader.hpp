@@ -58,13 +58,15 @@ class Reader {
     // What the first round found: a heartbeat must be at or above the height, and the newest as of the block time.
     std::optional<protocol::Height> min_proof_height;
     uint64_t head_time_ms = 0;
-    std::optional<Instant> heartbeat_due_time;  // Set once, if the read awaits the next heartbeat. No round starts sooner.
+    std::optional<Instant>
+        heartbeat_due_time;  // Set once, if the read awaits the next heartbeat. No round starts sooner.
     protocol::Height max_reply_height;
     Instant start_time;
     Instant deadline;
     std::map<protocol::ValidatorIndex, Request> requests;  // The unanswered ones, of any round.
     std::map<protocol::Hash, Votes> votes;                 // By the digest of the answer.
-    std::map<protocol::ValidatorIndex, std::pair<protocol::Hash, protocol::AccountSnapshot>> copies;  // The latest of each.
+    std::map<protocol::ValidatorIndex, std::pair<protocol::Hash, protocol::AccountSnapshot>>
+        copies;                          // The latest of each.
     std::optional<SnapshotFetch> fetch;  // No round starts while it is set.
 
     // The current round. The first has number 1.
@@ -114,7 +116,7 @@ class Reader {
   uint64_t last_request_id_ = 0;
   protocol::Height last_read_height_;
   std::optional<protocol::ValidatorIndex> primary_;  // The latest.
-  Duration round_trip_{};  // To the latest primary.
+  Duration round_trip_{};                            // To the latest primary.
   Instant next_poll_time_;
   Instant quota_refusal_time_ = Instant::min();
 };

@@ -1,5 +1,6 @@
 // What a client does not take on its validator's word: it fetches missed updates, from other validators if need be, and
-// gathers drop statements from more than a third of stake, for expired orders and periodically for accounts without heartbeats.
+// gathers drop statements from more than a third of stake, for expired orders and periodically for accounts without
+// heartbeats.
 #pragma once
 
 #include "client/drop_tally.hpp"

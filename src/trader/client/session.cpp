@@ -196,7 +196,8 @@ void Session::report_status() {
     const bool was_primary_stalled = std::exchange(is_primary_stalled_, is_stalled || head.is_age_overstated());
     if (was_primary_stalled && !is_primary_stalled_) monitor_.reset_backoff();
     if (!was_primary_stalled) stall_time_ = now;
-    const ClientState state = is_stalled && !head.is_advancing(now, timeouts.stall) ? ClientState::stalled : ClientState::live;
+    const ClientState state =
+        is_stalled && !head.is_advancing(now, timeouts.stall) ? ClientState::stalled : ClientState::live;
     // Expired orders cannot wait for a heartbeat in a stall.
     if (std::exchange(state_, state) != state) {
       is_review_due_ = true;

@@ -1,6 +1,7 @@
 // Binds the client's state machines to a loop. Private to this library: session.cpp holds timers and the connection,
 // session_submit.cpp submission and bundling, session_sign.cpp signing and bundles that are signed already,
-// session_send.cpp the way to the wire, session_receive.cpp the replies, and session_heartbeats.cpp what the validator pushes to prove the state.
+// session_send.cpp the way to the wire, session_receive.cpp the replies, and session_heartbeats.cpp what the validator
+// pushes to prove the state.
 #pragma once
 
 #include "client/bundling.hpp"
@@ -179,8 +180,6 @@ class Session final : public Client,
   Instant stall_time_;
   ClientStatus reported_status_;
   Instant report_time_;
-
-
 
   std::vector<AccountIndex> queued_accounts_;  // Includes each account that has queued actions.
   size_t queued_count_ = 0;

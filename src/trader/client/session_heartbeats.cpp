@@ -42,7 +42,8 @@ Result<> Session::check_primary_status(const Link& primary, const protocol::Stat
   if (head.get_time_ms() < next_heartbeat_check_ms_) return {};
   next_heartbeat_check_ms_ = head.get_time_ms() + heartbeat_check_interval_ms;
   for (const Account& account : context_.accounts) {
-    if (account.heartbeat_time_ms && protocol::is_heartbeat_superseded(*account.heartbeat_time_ms, head.get_time_ms())) {
+    if (account.heartbeat_time_ms &&
+        protocol::is_heartbeat_superseded(*account.heartbeat_time_ms, head.get_time_ms())) {
       return make_error("it has withheld a heartbeat of account {} up to height {}",
                         crypto::format_account_id(account.id), status.height);
     }

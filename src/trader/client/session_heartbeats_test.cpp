@@ -161,8 +161,9 @@ TEST_F(HeartbeatTest, AWithheldUpdateArrivesWithinTwoSeconds) {
 
 TEST_F(HeartbeatTest, AValidatorThatWithholdsHeartbeatsTooIsLeftWithinTwoSeconds) {
   chain.validators[0].is_denying_updates = true;
-  filter_own_messages(
-      [](const auto& message) { return !is_of<protocol::ProvenUpdates>(message) && !is_of<ProvenHeartbeats>(message); });
+  filter_own_messages([](const auto& message) {
+    return !is_of<protocol::ProvenUpdates>(message) && !is_of<ProvenHeartbeats>(message);
+  });
   const Height height = make_update();
   chain.loop.run_for(2s);
   EXPECT_THAT(trader.errors, ElementsAre(HasSubstr("withheld a heartbeat")));
@@ -171,8 +172,9 @@ TEST_F(HeartbeatTest, AValidatorThatWithholdsHeartbeatsTooIsLeftWithinTwoSeconds
 
 TEST_F(HeartbeatTest, AValidatorThatNeverSendsAHeartbeatHidesNoUpdate) {
   chain.validators[0].is_denying_updates = true;
-  filter_own_messages(
-      [](const auto& message) { return !is_of<protocol::ProvenUpdates>(message) && !is_of<ProvenHeartbeats>(message); });
+  filter_own_messages([](const auto& message) {
+    return !is_of<protocol::ProvenUpdates>(message) && !is_of<ProvenHeartbeats>(message);
+  });
   TestClient other(chain, 2);
   other.add_account({make_test_key(0)});
   const Height height = make_update();
@@ -283,7 +285,8 @@ TEST_F(HeartbeatTest, AProofWithoutTheOrdersDoesNotPassForAnEmptyList) {
   make_update();
   const protocol::ProvenAccount proven = record_proof(trader, account, AccountDetail::summary);
   filter_own_messages([&](ValidatorMessage& message) {
-    if (const auto* reply = std::get_if<protocol::DigestReply>(&message)) message = ProofReply{reply->request_id, proven};
+    if (const auto* reply = std::get_if<protocol::DigestReply>(&message))
+      message = ProofReply{reply->request_id, proven};
     return true;
   });
   EXPECT_THAT(read_account(trader).value().view.open_orders, SizeIs(chain.open_order_count));

@@ -18,7 +18,8 @@ struct HeaderAndUpdate {
 
 class UpdateStream {
  public:
-  explicit UpdateStream(protocol::Height delivered_height = {}) : first_height_(delivered_height), delivered_height_(delivered_height) {}
+  explicit UpdateStream(protocol::Height delivered_height = {})
+      : first_height_(delivered_height), delivered_height_(delivered_height) {}
 
   // No update up to it is ever delivered.
   protocol::Height get_first_height() const { return first_height_; }

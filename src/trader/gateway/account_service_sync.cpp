@@ -196,16 +196,19 @@ void AccountService::load_account() {
   if (std::exchange(is_loading_account_, true)) return;
   const uint64_t invalidation_count = invalidation_count_;
   is_holding_updates_ = std::exchange(was_load_overtaken_, false);
-  client_->read_account(account_, protocol::AccountDetail::with_used_ids, [this, invalidation_count](const Result<protocol::AccountSnapshot>& snapshot) {
-    const protocol::Height height = snapshot ? snapshot->height : protocol::Height(UINT64_MAX);
-    is_holding_updates_ = false;
-    release_held_events(height);
-    std::deque<HeldEvent> later_events;
-    if (!held_events_.empty() && held_events_.front().height > height) later_events.swap(held_events_);
-    finish_load(snapshot, invalidation_count);
-    for (HeldEvent& event : later_events) handle_in_order(std::move(event.handle), event.market, event.height);
-    synchronize();
-  });
+  client_->read_account(account_, protocol::AccountDetail::with_used_ids,
+                        [this, invalidation_count](const Result<protocol::AccountSnapshot>& snapshot) {
+                          const protocol::Height height = snapshot ? snapshot->height : protocol::Height(UINT64_MAX);
+                          is_holding_updates_ = false;
+                          release_held_events(height);
+                          std::deque<HeldEvent> later_events;
+                          if (!held_events_.empty() && held_events_.front().height > height)
+                            later_events.swap(held_events_);
+                          finish_load(snapshot, invalidation_count);
+                          for (HeldEvent& event : later_events)
+                            handle_in_order(std::move(event.handle), event.market, event.height);
+                          synchronize();
+                        });
 }
 
 void AccountService::finish_load(const Result<protocol::AccountSnapshot>& snapshot, uint64_t invalidation_count) {

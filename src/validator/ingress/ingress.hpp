@@ -87,7 +87,8 @@ class Ingress {
   // Call it in ascending height. `signatures` reach Threshold::one_honest; every trader checks each, so pass few.
   // Skipping a height closes the subscribed connections, and their traders fetch what they missed.
   // `state_proofs` is null before protocol version 4.
-  virtual void on_result(const execution::BlockResultPtr& result, const execution::StateProofsPtr& state_proofs, const protocol::SignatureSet& signatures) = 0;
+  virtual void on_result(const execution::BlockResultPtr& result, const execution::StateProofsPtr& state_proofs,
+                         const protocol::SignatureSet& signatures) = 0;
 };
 
 // May be called from any thread. Fails if the address cannot be bound.

@@ -401,15 +401,17 @@ TEST_F(IngressTest, MutatedFramesHarmNoOtherConnection) {
     RawTrader sender(chain, index);
     sender.log_in();
     const std::array<TraderMessage, 11> messages{sender.make_login_request(),
-                                                Submit{{sender.sealer.seal(sender.prove(sender.sign()))}},
-                                                StatusRequest{},
-                                                UpdatesRequest{sender.account},
-                                                DropRequest{1, chain.get_epoch(), Height(1), {sender.account}},
-                                                AccountRequest{1, sender.account},
-                                                MarketsRequest{}, MarketsSubscription{}, DigestRequest{AccountRequest{1, sender.account}, Height(0)},
-                                                sender.make_promise_request(1),
+                                                 Submit{{sender.sealer.seal(sender.prove(sender.sign()))}},
+                                                 StatusRequest{},
+                                                 UpdatesRequest{sender.account},
+                                                 DropRequest{1, chain.get_epoch(), Height(1), {sender.account}},
+                                                 AccountRequest{1, sender.account},
+                                                 MarketsRequest{},
+                                                 MarketsSubscription{},
+                                                 DigestRequest{AccountRequest{1, sender.account}, Height(0)},
+                                                 sender.make_promise_request(1),
 
-                                                Subscribe{true, true}};
+                                                 Subscribe{true, true}};
     Bytes frame = encode(messages.at(index % messages.size()));
     frame[sender.random.generate_u64() % frame.size()] = sender.random.generate_u64();
     sender.connection->send(frame);

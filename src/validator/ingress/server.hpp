@@ -56,7 +56,8 @@ class Server final : public Ingress, public std::enable_shared_from_this<Server>
   void on_verdict(BatchToken token, const protocol::Verdict& verdict) override;
   void on_finalized(BatchToken token) override;
   void on_abandoned(BatchToken token) override;
-  void on_result(const execution::BlockResultPtr& result, const execution::StateProofsPtr& state_proofs, const protocol::SignatureSet& signatures) override;
+  void on_result(const execution::BlockResultPtr& result, const execution::StateProofsPtr& state_proofs,
+                 const protocol::SignatureSet& signatures) override;
 
  private:
   // A handler's error closes the connection.

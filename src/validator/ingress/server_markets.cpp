@@ -53,7 +53,8 @@ void Server::track_markets(const ProvenBlock& block) {
 
 void Server::schedule_market_pushes() {
   if (market_subscribers_.empty() || next_market_recipient_) return;
-  set_timer(markets_deadline_, std::max(get_now(), market_push_time_ + min_push_interval), &Server::start_market_pushes);
+  set_timer(markets_deadline_, std::max(get_now(), market_push_time_ + min_push_interval),
+            &Server::start_market_pushes);
 }
 
 void Server::start_market_pushes() {

@@ -139,7 +139,8 @@ void Server::on_abandoned(BatchToken token) {
   batcher_.erase(token);
 }
 
-void Server::on_result(const execution::BlockResultPtr& result, const execution::StateProofsPtr& state_proofs, const protocol::SignatureSet& signatures) {
+void Server::on_result(const execution::BlockResultPtr& result, const execution::StateProofsPtr& state_proofs,
+                       const protocol::SignatureSet& signatures) {
   const protocol::Height height = result->header.height;
   if (height <= get_height()) return;
   if (height != get_height() + 1) disconnect_all(fmt::format("the validator skipped to height {}", height));

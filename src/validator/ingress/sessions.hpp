@@ -47,9 +47,9 @@ struct Session {
   flow::TokenBucket work;
   size_t pause_count = 0;
   size_t pending_read_count = 0;
-  std::vector<uint32_t> update_indexes;  // Of the latest block's updates that are not sent yet.
+  std::vector<uint32_t> update_indexes;     // Of the latest block's updates that are not sent yet.
   std::vector<uint32_t> heartbeat_indexes;  // The same for its heartbeats.
-  protocol::Height markets_height;  // Of the last ProvenMarkets pushed.
+  protocol::Height markets_height;          // Of the last ProvenMarkets pushed.
 
   bool has_queued_push() const { return !update_indexes.empty() || !heartbeat_indexes.empty(); }
 };

@@ -130,7 +130,9 @@ void TestValidator::on_executed(const BlockPtr& block, const execution::BlockRes
   executed_height_ = block->height;
 }
 
-void TestValidator::on_certified(const execution::BlockResultPtr& result, const execution::StateProofsPtr& /*state_proofs*/, const ResultCertificate& certificate) {
+void TestValidator::on_certified(const execution::BlockResultPtr& result,
+                                 const execution::StateProofsPtr& /*state_proofs*/,
+                                 const ResultCertificate& certificate) {
   EXPECT_EQ(result->header.hash, chain->get_result(result->header.height).header.hash);
   EXPECT_EQ(certificate.header.hash, result->header.hash);
   EXPECT_GE(certificate.signatures.size(), 2);

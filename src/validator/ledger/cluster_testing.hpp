@@ -88,7 +88,8 @@ class TestValidator final : Host, TaskRunner, WorkerPool {
   const protocol::Verdict* find_verdict(const protocol::Batch& batch) override;
   void on_state_loaded(const LoadedState& state) override;
   void on_executed(const protocol::BlockPtr& block, const execution::BlockResultPtr& result) override;
-  void on_certified(const execution::BlockResultPtr& result, const execution::StateProofsPtr& state_proofs, const protocol::ResultCertificate& certificate) override;
+  void on_certified(const execution::BlockResultPtr& result, const execution::StateProofsPtr& state_proofs,
+                    const protocol::ResultCertificate& certificate) override;
   void on_quorum_certified(const protocol::ResultCertificate& certificate) override;
   void on_committee(const protocol::CommitteePtr& committee, const protocol::EpochProof& proof) override;
   void on_equivocation(const protocol::Equivocation<protocol::ResultStatement>& evidence) override;

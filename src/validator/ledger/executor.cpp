@@ -118,7 +118,8 @@ void Executor::read_state(std::function<void(const execution::State*)> read) {
 void Executor::post_apply(const PipelinePtr& pipeline, const std::shared_ptr<ExecutedBlock>& block) {
   context_.runners.execution.post([this, pipeline, block] {
     if (!pipeline->state) return;
-    auto applied = std::make_shared<AppliedBlock>(AppliedBlock{block, pipeline->state->apply(block->opened, context_.runners.compute)});
+    auto applied = std::make_shared<AppliedBlock>(
+        AppliedBlock{block, pipeline->state->apply(block->opened, context_.runners.compute)});
     block->evidence_window_blocks = pipeline->state->get_parameters().evidence_window_blocks;
     std::unique_lock lock(pipeline->mutex);
     pipeline->applied_blocks.push_back(applied);

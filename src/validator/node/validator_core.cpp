@@ -346,7 +346,8 @@ void ValidatorCore::on_certified(const execution::BlockResultPtr& result, const 
                                  status_.is_state_current && status_.is_member && find_own_member()->stake.value > 0;
   progress_time_ = is_age_overstated ? std::optional(clock_.get_now()) : std::nullopt;
   // One task sets both, so that no trader gets one block's age with another's result.
-  ingress_->post([status = get_chain_status(), result, state_proofs, signatures = certificate.signatures](ingress::Ingress& ingress) {
+  ingress_->post([status = get_chain_status(), result, state_proofs,
+                  signatures = certificate.signatures](ingress::Ingress& ingress) {
     ingress.set_status(status);
     ingress.on_result(result, state_proofs, signatures);
   });

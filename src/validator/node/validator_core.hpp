@@ -67,7 +67,8 @@ class ValidatorCore final : public Validator, private ledger::Host {
   const protocol::Verdict* find_verdict(const protocol::Batch& batch) override;
   void on_state_loaded(const ledger::LoadedState& state) override;
   void on_executed(const protocol::BlockPtr& block, const execution::BlockResultPtr& result) override;
-  void on_certified(const execution::BlockResultPtr& result, const execution::StateProofsPtr& state_proofs, const protocol::ResultCertificate& certificate) override;
+  void on_certified(const execution::BlockResultPtr& result, const execution::StateProofsPtr& state_proofs,
+                    const protocol::ResultCertificate& certificate) override;
   void on_quorum_certified(const protocol::ResultCertificate& certificate) override {
     consensus_->on_certified(certificate);
   }

@@ -57,7 +57,10 @@ export const TraderMessage = union({
   accountSummaryRequest: accountRequest,
   promiseRequest: struct({ bundles: list(ProvenBundle) }),
   subscribe: struct({ hasUpdates: bool, hasLeaderSchedule: bool }),
-  digestRequest: struct({ request: union({ accountRequest, accountSummaryRequest: accountRequest }), minProofHeight: option(u64) }),
+  digestRequest: struct({
+    request: union({ accountRequest, accountSummaryRequest: accountRequest }),
+    minProofHeight: option(u64),
+  }),
   snapshotRequest: struct({ requestId: u64, account: bytes16, digest: bytes32 }),
   certificatesRequest: struct({ after: u64 }),
   certificates,
@@ -150,7 +153,10 @@ export const ValidatorMessage = union({
   provenUpdates: ProvenUpdates,
   updatesReply: struct({ account: bytes16, failure: option(ReadFailure), blocks: list(ProvenUpdates) }),
   dropReply: struct({ requestId: u64, statement: DropStatement, signature: bytes64 }),
-  accountReply: struct({ requestId: u64, result: union({ success: struct({ snapshot: AccountSnapshot }), failure: struct({ reason: ReadFailure }) }) }),
+  accountReply: struct({
+    requestId: u64,
+    result: union({ success: struct({ snapshot: AccountSnapshot }), failure: struct({ reason: ReadFailure }) }),
+  }),
   marketsReply: struct({ requestId: u64, markets: option(ProvenMarkets) }),
   leaderSchedule: struct({ slots: list(struct({ leader: u16, remainingUs: u32 })), packetIntervalUs: u32 }),
   promiseDeclined: struct({ reason: enumeration("not_leading", "no_credit") }),
