@@ -7,13 +7,10 @@ export function joinBytes(...parts: Uint8Array[]): Uint8Array {
   return new Uint8Array(buffer, byteOffset, length);
 }
 
+const hashBuffer = Buffer.alloc(32);
+
 export function formatHex(bytes: Uint8Array): string {
-  const copy = Buffer.allocUnsafe(bytes.length);
+  const copy = bytes.length === hashBuffer.length ? hashBuffer : Buffer.allocUnsafe(bytes.length);
   copy.set(bytes);
   return copy.toString("hex");
-}
-
-/** Returns views of `size` bytes each. */
-export function splitBytes(bytes: Uint8Array, size: number): Uint8Array[] {
-  return Array.from({ length: bytes.length / size }, (_, index) => bytes.subarray(size * index, size * (index + 1)));
 }

@@ -59,7 +59,8 @@ class Writer {
 }
 
 export interface Codec<T> {
-  read(reader: Reader): T;
+  /** A struct reads its fields into `target`, and returns it. */
+  read(reader: Reader, target?: Record<string, unknown>): T;
   write(writer: Writer, value: T): void;
 }
 export type Infer<C> = C extends Codec<infer T> ? T : never;
@@ -122,9 +123,14 @@ function writeVarint(writer: Writer, value: bigint): void {
   writer.writeBytes(Uint8Array.of(...bytes, Number(rest)));
 }
 
+// `BigInt` is a slow call that allocates, and most integers of an update are small.
+const smallBigInts = Array.from({ length: 256 }, (_, value) => BigInt(value));
+const toBigInt = (value: number | bigint) =>
+  typeof value === "bigint" ? value : (smallBigInts[value] ?? BigInt(value));
+
 function readSignedVarint(reader: Reader): bigint {
   const bits = readVarint(reader);
-  if (typeof bits === "number") return BigInt(bits % 2 === 0 ? bits / 2 : -(bits + 1) / 2);
+  if (typeof bits === "number") return bits % 2 === 0 ? toBigInt(bits / 2) : -toBigInt((bits + 1) / 2);
   return (bits >> 1n) ^ -(bits & 1n);
 }
 
@@ -157,7 +163,7 @@ function defineBigInteger(minimum: bigint, read: (view: DataView, offset: number
   return {
     read(reader) {
       if (!reader.isCompact) return read(reader.view, reader.advance(8));
-      return isSigned ? readSignedVarint(reader) : BigInt(readVarint(reader));
+      return isSigned ? readSignedVarint(reader) : toBigInt(readVarint(reader));
     },
     write(writer, value) {
       if (typeof value !== "bigint" || value < minimum || value > maximum) {
@@ -290,8 +296,7 @@ export function struct<F extends Fields>(fields: F): Codec<Struct<F>> {
   const names = new Set(Object.keys(fields));
   const alternativeNames = new Set(["kind", ...names]);
   return {
-    read(reader) {
-      const value: Record<string, unknown> = {};
+    read(reader, value = {}) {
       for (const [name, codec] of entries) value[name] = codec.read(reader);
       return value as Struct<F>;
     },
@@ -319,7 +324,9 @@ export function union<A extends Record<string, Codec<object>>>(alternatives: A):
   return {
     read(reader) {
       const kind = kindCodec.read(reader);
-      return { kind, ...getCodec(kind).read(reader) } as Union<A>;
+      const target = { kind };
+      const value = getCodec(kind).read(reader, target);
+      return (value === target ? target : { kind, ...value }) as Union<A>;
     },
     write(writer, value) {
       kindCodec.write(writer, value.kind as string);

@@ -6,6 +6,7 @@ import { ActionStream } from "./action-stream.js";
 import { formatHex } from "./bytes.js";
 import { maxExpiryBlocks } from "./chain-head.js";
 import { HeldPromises } from "./held-promises.js";
+import { OrderIndex } from "./order-index.js";
 import type { FinalProgress, LeaderAnswer } from "./order.js";
 import type { AdmissionRefusal, OpenRound, OrderFingerprint } from "./schema/messages.js";
 import type { AccountUpdate } from "./schema/trading.js";
@@ -15,14 +16,14 @@ export class OrderTracker {
   /** The highest update that is proven to exist. Above `deliveredHeight`, it marks a gap. */
   knownUpdateHeight = 0n;
   readonly stream = new ActionStream();
+  unresolvedCount = 0;
   /** The account may have been unregistered up to it, and no update links to its refusals of that time. */
   private unregisteredHeight: bigint | undefined;
   /** The lowest at which an update shows the account registered. */
   private registeredHeight: bigint | undefined;
   /** Of an order that would be dropped, were it not for such a refusal. */
   unsearchedExpiryHeight: bigint | undefined;
-  /** By order id. */
-  private readonly unresolved = new Map<string, { readonly signed: SignedOrder; readonly bundle: SentBundle }>();
+  private readonly orderIndex = new OrderIndex();
   // By bundle id, in the order of signing.
   private readonly bundles = new Map<string, SentBundle>();
   private readonly unconfirmedSendTimesMs = new Map<string, number>();
@@ -33,10 +34,6 @@ export class OrderTracker {
     public deliveredHeight: bigint,
     private readonly onEnd: (state: "saved" | "dropped") => void,
   ) {}
-
-  get unresolvedCount(): number {
-    return this.unresolved.size;
-  }
 
   get hasGap(): boolean {
     return this.knownUpdateHeight > this.deliveredHeight;
@@ -59,7 +56,8 @@ export class OrderTracker {
 
   addBundle(bundle: SentBundle, nowMs: number): void {
     bundle.sendHeight = this.deliveredHeight;
-    for (const signed of bundle.orders) this.unresolved.set(signed.order.id as string, { signed, bundle });
+    this.unresolvedCount += bundle.orders.length;
+    this.orderIndex.addBundle(bundle);
     this.bundles.set(bundle.id, bundle);
     this.unconfirmedSendTimesMs.set(bundle.id, nowMs);
   }
@@ -135,9 +133,11 @@ export class OrderTracker {
     );
     for (const { orderId, refusal, firstEventIndex, eventCount } of update.outcomes) {
       const endIndex = firstEventIndex + eventCount;
-      const entry = this.unresolved.get(formatHex(orderId));
+      const entry = this.orderIndex.findOrder(formatHex(orderId));
       if (entry === undefined) continue;
-      const { signed, bundle } = entry;
+      const { bundle } = entry;
+      const signed = bundle.orders[entry.index] as SignedOrder;
+      if (signed.order.isFinal) continue;
       this.stream.recordOutcome(signed, refusal?.reason);
       this.onEnd("saved");
       if (bundle.state !== "included") this.markIncluded(bundle);
@@ -180,8 +180,10 @@ export class OrderTracker {
   }
 
   abandonOrders(reason: string): void {
-    for (const { signed, bundle } of this.unresolved.values())
-      this.resolveOrder(signed, bundle, { state: "unknown", reason });
+    for (const bundle of this.bundles.values()) {
+      for (const signed of bundle.orders.filter(({ order }) => !order.isFinal))
+        this.resolveOrder(signed, bundle, { state: "unknown", reason });
+    }
   }
 
   private addKnownUpdate(height: bigint): void {
@@ -214,10 +216,11 @@ export class OrderTracker {
   }
 
   private resolveOrder({ order }: SignedOrder, bundle: SentBundle, final: FinalProgress): void {
-    this.unresolved.delete(order.id as string);
+    --this.unresolvedCount;
     order.setFinal(final);
     if (--bundle.unresolvedCount > 0) return;
     this.bundles.delete(bundle.id);
+    this.orderIndex.removeBundle(bundle);
     this.heldPromises.takePromise(bundle.id);
     this.unconfirmedSendTimesMs.delete(bundle.id);
   }

@@ -145,7 +145,8 @@ export class Order implements OrderHandle {
   }
 
   private pollWaits(): void {
-    if (this.waits.length > 0) this.waits = this.waits.filter((wait) => !wait.poll());
+    if (this.waits.length > 1) this.waits = this.waits.filter((wait) => !wait.poll());
+    else if (this.waits[0]?.poll() === true) this.waits = noWaits;
   }
 
   private waitForValue<T>(getValue: (order: Order) => T | undefined, timeoutMs: number): Promise<T> {

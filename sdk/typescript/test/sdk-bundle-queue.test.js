@@ -177,6 +177,23 @@ test("a bundle whose cancel has executed is not sent again, and its other orders
   assert.deepEqual([getStates(orders), tracker.unresolvedCount], ["saved,saved", 0]);
 });
 
+test("outcomes find their orders in any sequence, and an unknown or repeated one is ignored", () => {
+  const tracker = new OrderTracker(1n, () => {});
+  const namedCancelIds = ["01", "02", "03", "04", "05", "06"];
+  const trackOrders = (ids) => trackBundle(tracker, ids, 9n, { namedCancelIds }).orders;
+  const orders = trackOrders(["01", "02", "03"]);
+  addOutcomes(tracker, 2n, ["03", "ff", "03", "01"]);
+  orders.push(...trackOrders(["04", "05", "06"]));
+  addOutcomes(tracker, 3n, ["04", "06", "02", "03"]);
+  assert.deepEqual(
+    orders.map(({ progress }) => progress.height),
+    [2n, 3n, 2n, 3n, undefined, 3n],
+  );
+  tracker.abandonOrders("closed");
+  assert.deepEqual([orders[4].progress.state, tracker.unresolvedCount], ["unknown", 0]);
+  assert.equal(tracker.orderIndex.findOrder("05"), undefined);
+});
+
 test("a later outcome drops a bundle's orders, but not its named cancel", () => {
   const tracker = new OrderTracker(1n, () => {});
   const { orders } = trackBundle(tracker, ["01", "02"], 9n, { namedCancelIds: ["02"] });

@@ -123,6 +123,31 @@ test("an order that requires a refused predecessor is refused", async (context) 
   }
 });
 
+test("an atomic batch replaces its quotes whole or places none, and its cancels stand", async (context) => {
+  const trader = await connectTrader(context, devnet, await readKeys(devnet, 2));
+  await submitUntilEffective(() => trader.submitOperation(cancelAll, expiryBlocks));
+  const makeQuote = async (fields) => ({
+    ...(await makeOrder(trader, "buy", { timeInForce: "post_only", ...fields })),
+    kind: "placeOrder",
+  });
+  const makeCancel = ({ clientOrderId }) => ({ kind: "cancelOrder", clientOrderId, market: 0 });
+  const submitBatch = (operations, isAtomic) =>
+    waitUntil("the batch is saved", async () => {
+      const handles = trader.submitBatch(operations, { expiryBlocks, isAtomic });
+      const results = await Promise.all(handles.map((handle) => handle.waitUntilFinal(timeoutMs)));
+      return results.every(({ state }) => state === "saved") && results.map(({ refusal }) => refusal);
+    });
+  const readOpenIds = async () => (await readOpenOrders(trader)).map(({ clientOrderId }) => clientOrderId);
+  const [first, second, third] = [await makeQuote(), await makeQuote(), await makeQuote()];
+
+  assert.deepEqual(await submitBatch([first, await makeQuote({ size: 0n })], false), [undefined, "invalid_size"]);
+  assert.deepEqual(await submitBatch([makeCancel(first), second], true), [undefined, undefined]);
+  assert.deepEqual(await readOpenIds(), [second.clientOrderId]);
+  const refusals = await submitBatch([makeCancel(second), third, await makeQuote({ size: 0n })], true);
+  assert.deepEqual(refusals, [undefined, "bundle_failed", "invalid_size"]);
+  assert.deepEqual(await readOpenIds(), []);
+});
+
 test("an action that directly follows a registration executes after it", async (context) => {
   const keys = deriveKeys(generatePhrase());
   const trader = await connectTrader(context, devnet, keys);

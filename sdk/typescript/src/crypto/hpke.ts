@@ -1,7 +1,6 @@
 // The sender's side of HPKE (RFC 9180) in base mode, with DHKEM(X25519, HKDF-SHA256), HKDF-SHA256 and AES-128-GCM.
-import { createCipheriv } from "node:crypto";
+import { createCipheriv, createPrivateKey, createPublicKey, diffieHellman } from "node:crypto";
 
-import { x25519 } from "@noble/curves/ed25519.js";
 import { expand, extract } from "@noble/hashes/hkdf.js";
 import { sha256 } from "@noble/hashes/sha2.js";
 import { concatBytes, hexToBytes, utf8ToBytes } from "@noble/hashes/utils.js";
@@ -20,6 +19,21 @@ function expandLabeled(suite: Uint8Array, key: Uint8Array, label: string, info: 
   return expand(sha256, key, concatBytes(Uint8Array.of(0, size), suite, utf8ToBytes(label), info), size);
 }
 
+// The DER that precedes the 32 bytes of an X25519 key, from RFC 8410.
+const privateKeyPrefix = hexToBytes("302e020100300506032b656e04220420");
+const publicKeyPrefix = hexToBytes("302a300506032b656e032100");
+
+/** OpenSSL needs no tables, whose construction would delay the first order. It throws for a key of small order. */
+function exchangeKeys(secretKey: Uint8Array, recipientKey: Uint8Array): { publicKey: Uint8Array; secret: Uint8Array } {
+  const toDer = (prefix: Uint8Array, key: Uint8Array) => Buffer.from(concatBytes(prefix, key).buffer);
+  const privateKey = createPrivateKey({ key: toDer(privateKeyPrefix, secretKey), format: "der", type: "pkcs8" });
+  const publicKey = createPublicKey({ key: toDer(publicKeyPrefix, recipientKey), format: "der", type: "spki" });
+  return {
+    publicKey: createPublicKey(privateKey).export({ format: "der", type: "spki" }).subarray(publicKeyPrefix.length),
+    secret: diffieHellman({ privateKey, publicKey }),
+  };
+}
+
 export class HpkeSender {
   readonly encapsulatedKey: Uint8Array;
   readonly #key: Uint8Array;
@@ -27,8 +41,9 @@ export class HpkeSender {
   #nextSequence = 0n;
 
   constructor(recipientKey: Uint8Array, info: Uint8Array, ephemeralSecret: Uint8Array) {
-    this.encapsulatedKey = x25519.getPublicKey(ephemeralSecret);
-    const kemKey = extractLabeled(kemSuite, empty, "eae_prk", x25519.getSharedSecret(ephemeralSecret, recipientKey));
+    const { publicKey, secret: kemSecret } = exchangeKeys(ephemeralSecret, recipientKey);
+    this.encapsulatedKey = publicKey;
+    const kemKey = extractLabeled(kemSuite, empty, "eae_prk", kemSecret);
     const kemContext = concatBytes(this.encapsulatedKey, recipientKey);
     const sharedSecret = expandLabeled(kemSuite, kemKey, "shared_secret", kemContext, 32);
     const context = concatBytes(
