@@ -41,7 +41,7 @@ the other market's winner, so the end of the fund's payments does not explain th
 
 | Test or checker | Reason |
 |---|---|
-| `tuvalo check` on an upgraded chain | After any trading or price before version 4, every later wrong result or missing update is inconclusive and not a violation |
+| `tuvalo check` on an upgraded chain | A wrong result or missing update was inconclusive. It is [now a violation](audit-of-upgraded-chains.md), but the node's own exchange recomputes it |
 | The audit's independence | It now shares types and their encoding with the node, and its model with the exchange's property test. Two independent models became one |
 | The rules of versions 1 to 3 | Their directed and random tests gave way to 790 recorded blocks, and the three scenarios of `FrozenRules` |
 | A validator with a retired key, in `key_rotation.test.js` | It requires a degraded status and a peer's log line. The status no longer has to name the validator and the remedy, nor that node to serve state |
