@@ -81,7 +81,7 @@ Result<> redeem_withdrawal(const std::string& bridge_url, const protocol::Withdr
   // Returns the withdrawal's state.
   const auto advance = [&]() -> Result<std::string> {
     json::object status = TUVALO_TRY(fetch_withdrawal(bridge_url, id));
-    const std::string state(status["state"].get_string());
+    std::string state(status["state"].get_string());
     if (!status["call_data"].is_string()) return state;
     const Bytes data = TUVALO_TRY(evm::parse_data(status["call_data"].get_string()));
     if (!is_redemption_call(data)) return make_error("the bridge process proposed a call that redeems nothing");
