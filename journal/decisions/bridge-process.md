@@ -58,6 +58,8 @@ that are not credited yet are added to the first side. Otherwise a thief could c
 ## Results
 
 From a deposit's finality to the trader's balance: 195, 147, 216, 215 and 309 ms, with 4 validators on 3 cores that three other devnets shared, against a target of 2 s.
+With 21 validators and 21 bridges on the same 3 cores of an overloaded host, 12 deposits took 440 to 1,309 ms. There a checkpoint cost 222,000 gas, and a batch of 100 from a tree of 111 leaves
+63,000 each. Each of the 10 transactions was sent once, by one bridge.
 
 The one failure of the first test run was the devnet's. anvil restarts its clock from the host's, so after a test had advanced it, time ran backwards and the contract's rate limit
 reverted with an underflow. The devnet now starts it at the saved block's time.
