@@ -171,3 +171,29 @@ idle machine, in millions of events/s, with equal state hashes:
 **Half is still missed**, because what helps one trace helps the other. Half would be 203 ns per event, against 274. By the profile, placing takes 80, the 160,000
 fills 64, prefetching 55 and page faults 52. The faults are at this machine's floor of 0.55 ms per MiB: `MADV_POPULATE_WRITE` saves a fifth of that, and fresh huge
 pages cost 2 to 5 times as much (`thp:always` gave 1.5M against 2.4M). The goal would just be met if prefetching, which waits on about six TLB misses per placement, were free.
+
+## The costs that version 4 added
+
+Funding, the valuation for [X60](../bugs/x60-funding-counts-bid-without-margin.md) and the cascade's longest block had been measured on a machine at a load average near 70.
+This is an idle 32-vCPU EPYC machine, with four alternating runs of `226d7f81` and of the changes below.
+
+| | Before | After |
+|---|---|---|
+| Cascade replay, M events/s | 2.14-2.30 | 2.14-2.39 |
+| Its longest block, with 40,000 accounts and the block's actions, ms | 30.9-31.9 | 28.6-32.4 |
+| `measure_scale`, 40,000 accounts, ns per action | 671-748 | 651-771 |
+| `measure_cascade`, 22,000 liquidations, longest block, ms | 8.9-11.1 | 8.1-11.1 |
+| Funding with 5 orders through the mark in each of 120 markets; with 4,096, ms per block | 0.09; 3.5-4.6 | 0.08-0.09; 3.2-4.6 |
+
+The changes are one inlined pass over an account's positions, maintenance margin in 64 bits, no 128-bit division for funding that is zero or for a mark's step, and an account of five
+cache lines again after [kept profit](kept-profit.md) had made it six. Together they gain 4% between the replay's medians, **which is within the noise**, so none was measured alone.
+
+The profile of the replay shows why:
+
+- Valuing an account at its first action, which includes X60's cost, is 5% of the engine's time. A maker that cancels also places, and needs that valuation anyway. The 13% came from a benchmark whose
+  cancels are by random accounts. So deferring the valuation was not built.
+- Funding takes 0.01 ms in an ordinary block, and up to 0.3 ms in the cascade. Prefetching the makers made deep books 10 to 30% quicker and the usual shallow ones 20 to 30% slower. It was not kept.
+- The cascade's first block spends 21 ms on finding, checking and closing accounts, and 6 ms on 4,096 trigger orders. Later ones spend 7 to 12 ms on 4,096 closing steps. That time is cache misses in a dozen functions.
+  The largest part, a quarter, values and checks accounts again after each step.
+
+One copy of the state costs 0.43 µs per order in that replay.
