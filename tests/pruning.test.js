@@ -6,6 +6,7 @@ import { join } from "node:path";
 import { after, before, test } from "node:test";
 
 import { Devnet, runTuvalo, runTuvaloToExit, waitUntil } from "./harness/devnet.js";
+import { proveWithdrawal, runAsTrader } from "./harness/observations.js";
 
 const groupHeightCount = 1024;
 const timeoutMs = 600_000;
@@ -13,6 +14,7 @@ const timeoutMs = 600_000;
 let devnet;
 let nodes;
 let fileServer;
+let withdrawal;
 /** While it is true, the file server changes one byte of each segment. */
 let isServerFaulty = false;
 
@@ -23,7 +25,7 @@ const waitForStatus = (node, description, isExpected) =>
   waitUntil(description, async () => isExpected(await readStatus(node)), timeoutMs);
 
 function runArchiveCommand(...options) {
-  return runTuvaloToExit(["archive", ...options, "--genesis-file", getPath("genesis.toml")]);
+  return runTuvaloToExit(["archive", ...options, "--genesis", getPath("genesis.toml")]);
 }
 
 /** The entries of trader 0, proven complete. */
@@ -72,6 +74,7 @@ before(async () => {
   );
   await killAndRestart("validator-1", () => appendFile(getPath("validator-1", "config.toml"), tables.join("")));
   await runTuvalo("load", "--devnet", devnet.directory, "--rate", 200, "--duration", 2);
+  withdrawal = await runAsTrader(devnet, 0, "withdraw", 5, "--destination", "ab".repeat(20));
 });
 
 after(async () => {
@@ -118,6 +121,16 @@ test("a new observer follows the head, rebuilds the rest, and serves the same st
   await waitForStatus(rebuilt, "it has all history", (status) => status.state === "live" && status.first_height === 1);
   assert.match(await readFile(getPath("observer-1", "log"), "utf8"), /earlier heights come from the archives/);
   assert.deepEqual((await readStatement(rebuilt)).slice(0, expected.length), expected);
+});
+
+test("a withdrawal at a pruned height is proven by the rebuilt observer", async () => {
+  const [validator] = nodes.validators;
+  await waitForStatus(validator, "the withdrawal is pruned", (status) => status.first_height > withdrawal.height + 40);
+  await assert.rejects(proveWithdrawal(devnet, validator, withdrawal), /pruned here; ask an observer/);
+  const path = join(devnet.scratchDirectory, "withdrawal.proof");
+  await writeFile(path, await proveWithdrawal(devnet, nodes.observers[1], withdrawal), "base64");
+  const report = await runTuvalo("withdrawal", "verify", path, "--genesis", getPath("genesis.toml"));
+  assert.ok(report.includes(withdrawal.id));
 });
 
 test("a copy of the files is a backup, which verify checks and copy repairs", async () => {

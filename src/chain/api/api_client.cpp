@@ -89,7 +89,7 @@ Result<std::vector<protocol::FullBlock>> ApiClient::get_full_blocks(Height first
   auto reply =
       fetch_value<std::vector<protocol::FullBlock>>(fmt::format("/v1/raw/blocks?from={}&count={}", first, count), true);
   // Archives have no bodies, so pruned ones are simply absent.
-  if (status_ == pruned_status) return std::vector<protocol::FullBlock>();
+  if (is_height_pruned()) return std::vector<protocol::FullBlock>();
   auto blocks = TUVALO_TRY(std::move(reply));
   TUVALO_TRY(check_range(blocks, first.value, count, [](const auto& block) { return block.block->height; }));
   return blocks;

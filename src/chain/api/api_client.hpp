@@ -23,6 +23,8 @@ class ApiClient {
   const std::string& get_url() const { return url_; }
   // From the last reply.
   const ChainTip& get_tip() const { return tip_; }
+  // Whether the last request failed because the server has pruned its height.
+  bool is_height_pruned() const { return status_ == pruned_status; }
 
   [[nodiscard]] Result<protocol::Genesis> get_genesis();
   // Each of these returns a prefix of the range, which is empty if the server lacks its first item.

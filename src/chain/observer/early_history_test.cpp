@@ -58,10 +58,10 @@ TEST_F(PrunedChainTest, AnObserverWithoutAnArchiveStoresNothing) {
 
 TEST_F(PrunedChainTest, AnObserverRebuildsFromSegmentsAlone) {
   TestObserver observer(chain_.genesis, {make_unreachable_client()}, settings_);
-  observer.poll_upstream(20);
+  observer.poll_upstream(35);
   ASSERT_EQ(observer.get_height(), Height(3071));
   TestObserver continued(chain_, settings_);
-  continued.poll_upstream(20);
+  continued.poll_upstream(35);
   EXPECT_EQ(read_served_history(continued), read_served_history(full_));
 }
 

@@ -17,6 +17,8 @@ constexpr Duration retry_interval = 100ms;
 // After every upstream has failed, their links may be too slow for the short timeout.
 constexpr Duration long_timeout_duration = 10s;
 constexpr Duration sync_interval = 1s;
+// A validator that has just started has no checkpoint until its next snapshot height.
+constexpr Duration checkpoint_timeout = 15s;
 constexpr Duration archive_retry_interval = 1s;
 constexpr Duration max_upstream_idle_time = 400ms;
 // How long a height waits for witnesses whose holders may trail the upstream.
@@ -231,16 +233,20 @@ Follower::Attempt<size_t> Follower::fetch_checkpoint() {
 
 // Without a reachable upstream, or with stored results, the observer follows from height 1.
 bool Follower::should_start_at_head() const {
-  return segment_reader_.has_archives() && !config_.verifies_proofs && head_attempt_count_ < upstreams_.size() &&
+  return segment_reader_.has_archives() && !config_.verifies_proofs && poll_time_ < checkpoint_deadline_ &&
          !archive_.get_results().get_heights(storage::ResultPart::certificate).contains(1);
 }
 
 Follower::Attempt<size_t> Follower::fetch_newest_checkpoint() {
-  ++head_attempt_count_;
-  const crypto::MerkleAccumulator history = TUVALO_TRY(get_upstream().get_newest_history());
-  const Height height(history.get_leaf_count() + 1);
+  checkpoint_deadline_ = std::min(checkpoint_deadline_, poll_time_ + checkpoint_timeout);
+  Result<crypto::MerkleAccumulator> fetched = get_upstream().get_newest_history();
   // A short chain is copied sooner than an archive gets the checkpoint's group.
-  if (segments::get_group(height) == 0) return 0;
+  if (const Height tip = get_upstream().get_tip().finalized_height; tip > Height(0) && segments::get_group(tip) == 0) {
+    checkpoint_deadline_ = poll_time_;
+    return 0;
+  }
+  const crypto::MerkleAccumulator history = TUVALO_TRY(std::move(fetched));
+  const Height height(history.get_leaf_count() + 1);
   const std::vector<VerifiedResult> results = TUVALO_TRY(fetch_results(height, 1));
   if (results.empty()) return make_error("it does not have the checkpoint's height {}", height);
   if (history.get_root() != results[0].result.certificate.header.history_root)

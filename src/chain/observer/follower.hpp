@@ -110,7 +110,7 @@ class Follower {
   Instant archive_retry_time_{};
   bool has_archive_miss_ = false;    // in this poll
   bool is_reading_archive_ = false;  // in this poll
-  size_t head_attempt_count_ = 0;
+  Instant checkpoint_deadline_ = Instant::max();
 
   std::map<std::string, api::ApiClient> witness_clients_;  // by URL, with the short timeout
   WitnessCollector witness_collector_;

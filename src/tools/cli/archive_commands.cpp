@@ -22,8 +22,7 @@ struct ArchiveOptions {
 ArchiveOptions& add_archive_options(Command& command) {
   auto& options = command.create_state<ArchiveOptions>();
   command.add_option("archive", options.archive, "The archive's directory or URL").require();
-  command.add_option("--genesis-file", options.genesis_file, "The chain's genesis, which is all that is trusted")
-      .require();
+  command.add_option("--genesis", options.genesis_file, "The chain's genesis, which is all that is trusted").require();
   command.add_option("--url", options.url, "A validator or an observer, whose history the archive must reach");
   return options;
 }

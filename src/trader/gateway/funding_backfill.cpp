@@ -16,7 +16,9 @@ Result<SearchResult> find_first_result(api::ApiClient& node, uint64_t time_ms) {
   SearchResult search;
   for (uint64_t low = 1, high = node.get_tip().finalized_height.value + 1; low < high;) {
     const uint64_t middle = low + (high - low) / 2;
-    std::vector<api::PublishedResult> results = TUVALO_TRY(node.get_results(Height(middle), 1, /*has_outputs=*/false));
+    auto reply = node.get_results(Height(middle), 1, /*has_outputs=*/false);
+    std::vector<api::PublishedResult> results;
+    if (!node.is_height_pruned()) results = TUVALO_TRY(std::move(reply));
     if (results.empty() || results.front().certificate.header.time_ms < time_ms) {
       search.has_earlier_block = search.has_earlier_block || !results.empty();
       low = middle + 1;

@@ -7,7 +7,8 @@ namespace {
 
 constexpr uint64_t hour_ms = protocol::funding_interval_ms;
 
-// A node with heights 15 to 45, at ten blocks an hour. The first block of an hour has its height as the rate.
+// A node with heights 15 to 45, at ten blocks an hour, that has pruned those below 12. The first block of an hour has
+// its height as the rate.
 Result<net::HttpResponse> serve_request(std::string_view /*method*/, std::string_view target,
                                         std::string_view /*body*/) {
   net::HttpResponse response{.headers = {{"X-Finalized-Height", "45"}, {"X-Age-Ms", "0"}}};
@@ -18,7 +19,7 @@ Result<net::HttpResponse> serve_request(std::string_view /*method*/, std::string
   header.time_ms = height * hour_ms / 10 + 7;
   api::PublishedResult result{std::make_shared<protocol::BlockPtr::element_type>(), {protocol::Hashed(header)}};
   if (height % 10 == 0) result.public_result.funding_rates = {{0, height}};
-  response.status = height < 15 ? 404 : 200;
+  response.status = height < 12 ? api::pruned_status : height < 15 ? 404 : 200;
   response.body = to_text(encode(std::vector{result}));
   return response;
 }

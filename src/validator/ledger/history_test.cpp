@@ -82,6 +82,29 @@ TEST_F(HistoryTest, ReplacingEveryDiskInTurnLosesNoResultAndNoRetainedUpdate) {
   }
 }
 
+TEST_F(HistoryTest, ANewDiskIsHealthyBeforeItHoldsTheArchivedHeights) {
+  const Height archived_height(2'300);
+  cluster.run_to_height(2'600);
+  cluster.filter_message = [](ValidatorIndex, ValidatorIndex, Message& message) {
+    return std::holds_alternative<HistoryReply>(message) ? 400ms : 1ms;
+  };
+  replace_disk(validator);
+  validator.ledger->set_archived_history({.last_height = archived_height});
+  const auto get_history = [&] { return validator.ledger->get_status().history; };
+  ASSERT_TRUE(cluster.run_until([&] { return validator.is_current() && !get_history().is_backfilling; }));
+  EXPECT_LE(get_history().update_start_height, archived_height + 1);
+  EXPECT_GT(get_history().start_height, Height(1));
+  ASSERT_TRUE(cluster.run_until([&] { return get_history().missing_block_count == 0; }, 60s));
+  EXPECT_EQ(get_history().update_start_height, Height(1));
+}
+
+TEST_F(HistoryTest, ArchivedHeightsStayWhileEvidenceCanNeedThem) {
+  cluster.run_to_height(1'300);
+  validator.ledger->set_archived_history({Height(1'023), Height(1'024)});
+  cluster.run_for(3s);
+  EXPECT_TRUE(validator.ledger->get_result_store().get_block(Height(1)));
+}
+
 // The parameter is a directory of the result store.
 class LostFileTest : public HistoryTest, public testing::WithParamInterface<std::string> {
  protected:

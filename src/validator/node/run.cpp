@@ -60,7 +60,7 @@ class Bootstrapper {
     const bool has_progress = std::exchange(start_height_, status.history.start_height) != status.history.start_height;
     idle_duration_ = has_progress ? Duration() : idle_duration_ + bootstrap_interval;
     const bool awaits_peers = status.history.is_backfilling && idle_duration_ < max_backfill_idle_duration;
-    if (!awaits_peers && start_height_ > protocol::Height(1))
+    if (!awaits_peers && start_height_ > validator.get_result_store().get_first_result_height())
       log_failure(restore_history(validator, client_, start_height_ - 1));
   }
 
