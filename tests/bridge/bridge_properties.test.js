@@ -39,8 +39,8 @@ class Run {
   set = new ValidatorSet(stakes, 1, "operators");
   drawCount = 0;
 
-  constructor(seed, hasWatcher) {
-    Object.assign(this, { seed, hasWatcher });
+  constructor(seed, hasWatcher, relayFee) {
+    Object.assign(this, { seed, hasWatcher, relayFee });
   }
 
   draw(count) {
@@ -105,7 +105,7 @@ class Run {
   }
 
   async runSteps(count) {
-    this.bridge = await TestBridge.deploy(evm, this.set);
+    this.bridge = await TestBridge.deploy(evm, this.set, { relayFee: this.relayFee });
     this.sets = new Map([[this.set.hash, this.set]]);
     const pay = () => this.pay();
     const steps = [
@@ -134,9 +134,16 @@ class Run {
   }
 }
 
-for (const seed of [1, 2, 3]) {
-  test(`with a watcher, each withdrawal is paid exactly once and the thief gets nothing (seed ${seed})`, async () => {
-    const run = new Run(seed, true);
+// The fee is large, so that some withdrawals are below it and the limits split some fees.
+for (const [seed, relayFee] of [
+  [1, 0n],
+  [2, 0n],
+  [3, 0n],
+  [1, 600n * usd],
+  [2, 600n * usd],
+]) {
+  test(`with a watcher, each withdrawal is paid exactly once and the thief gets nothing (seed ${seed}, fee ${relayFee})`, async () => {
+    const run = new Run(seed, true, relayFee);
     await run.runSteps(80);
     await run.submitCheckpoint(run.withdrawals);
     const sumPayments = (leaf) =>
@@ -147,7 +154,8 @@ for (const seed of [1, 2, 3]) {
       await run.pay(run.checkpoints.at(-1));
     }
     assert.ok(run.withdrawals.length > 0);
-    for (const { recipient, amount } of run.withdrawals) assert.equal(await run.bridge.getBalance(recipient), amount);
+    for (const { recipient, amount } of run.withdrawals)
+      assert.equal(await run.bridge.getBalance(recipient), amount > relayFee ? amount - relayFee : amount);
     assert.equal(
       await run.bridge.getBalance(),
       run.withdrawals.reduce((sum, { amount }) => sum - amount, run.depositedAmount),
@@ -156,12 +164,13 @@ for (const seed of [1, 2, 3]) {
     run.checkLimits();
   });
 
-  test(`without a watcher, the limits bound the loss (seed ${seed})`, async () => {
-    const run = new Run(seed, false);
+  test(`without a watcher, the limits bound the loss (seed ${seed}, fee ${relayFee})`, async () => {
+    const run = new Run(seed, false, relayFee);
     await run.runSteps(80);
     assert.ok((await run.bridge.getBalance(thiefAddress)) > 0n);
     const paidAmount = run.payments.reduce((sum, { amount }) => sum + amount, 0n);
     assert.equal(await run.bridge.getBalance(), run.depositedAmount - paidAmount);
+    assert.equal((await run.bridge.contract.read("getSummary")).totalPaid, paidAmount);
     run.checkLimits();
   });
 }
