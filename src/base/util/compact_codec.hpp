@@ -55,9 +55,8 @@ class CompactEncoder {
       write_varint(value);
     } else if constexpr (is_raw<T> || std::is_enum_v<T> || std::is_same_v<T, bool>) {
       static_assert(alignof(T) == 1 && sizeof(T) <= sizeof pending_);
-      const size_t end_offset = reserve(sizeof value) - pending_.data() + sizeof value;
-      std::memcpy(pending_.data() + pending_size_, &value, sizeof value);
-      pending_size_ = end_offset;
+      std::memcpy(reserve(sizeof value), &value, sizeof value);
+      pending_size_ += sizeof value;
     } else if constexpr (is_instance<T, std::optional>) {
       write_value(value.has_value());
       if (value) write_value(*value);

@@ -39,6 +39,7 @@ class BundleTest : public testing::Test {
   }
   std::string format_outcomes(const Ids& ids) const {
     std::vector<std::string> outcomes;
+    outcomes.reserve(ids.size());
     for (const OrderId& id : ids) outcomes.push_back(chain.get_outcomes(id));
     return fmt::format("{}", fmt::join(outcomes, " "));
   }
