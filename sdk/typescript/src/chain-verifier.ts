@@ -2,14 +2,14 @@
 // names its cause. Arguments must come straight from `decode`, which computes their `hash` fields.
 import { bytesToHex, equalBytes, hexToBytes } from "@noble/curves/utils.js";
 
-import { encode } from "./codec.js";
+import { decode, encode, list, struct } from "./codec.js";
 import { Committee } from "./committee.js";
 import { computeTaggedHash } from "./crypto/hash.js";
 import { computeMerkleRoot, verifyMerklePath, verifyMerkleProof } from "./crypto/merkle.js";
 import { VerifyingKey } from "./crypto/schnorr.js";
 import { UnknownEpochError, UnsupportedVersionError, VerificationError } from "./errors.js";
-import { ResultStatement } from "./schema/chain.js";
-import type { EpochProof, EpochPublicKeys, Genesis, ResultCertificate, ValidatorInfo } from "./schema/chain.js";
+import { EpochProof, Genesis, ResultStatement } from "./schema/chain.js";
+import type { EpochPublicKeys, ResultCertificate, ValidatorInfo } from "./schema/chain.js";
 import { DropStatement, LeaderPromise, protocolVersion } from "./schema/messages.js";
 import type { Preconfirmation, MessageOf, ProvenHeartbeats, ProvenMarkets, ProvenUpdates } from "./schema/messages.js";
 import { AccountView, MarketViews } from "./schema/trading.js";
@@ -18,12 +18,20 @@ import type { MarketsSnapshot } from "./schema/trading.js";
 const maxCachedKeyCount = 256;
 // An epoch ends a few blocks after the result in the next one's proof, and no validator votes far ahead of execution.
 const maxEpochEndBlocks = 512n;
+const maxCheckpointProofCount = 4;
+// It bounds the memory for the skipped epochs.
+const maxCheckpointEpoch = 10_000_000;
+
+const Checkpoint = struct({ genesis: Genesis, proofs: list(EpochProof) });
 
 export class ChainVerifier {
   readonly chainId: Uint8Array;
   highestCertificate: ResultCertificate | undefined;
   /** The block time in the newest epoch proof. */
   epochTimeMs = 0n;
+  /** Results up to it may be of epochs that a checkpoint skipped, and cannot be verified. */
+  skippedHeight = 0n;
+  private lastProofs: EpochProof[] = [];
   private verifiedGenesis: Genesis | undefined;
   private readonly committees: Committee[] = [];
   /** By epoch: the height of the result that announced its successor. */
@@ -34,10 +42,11 @@ export class ChainVerifier {
   /** A result often comes twice in a row, in a status and with updates. */
   private lastCertifiedRoot: Uint8Array | undefined;
 
-  /** `chainId` is 64 hexadecimal digits. */
-  constructor(chainId: string) {
+  /** `chainId` is 64 hexadecimal digits. `checkpoint` comes from `encodeCheckpoint`, and its first validator set is trusted. */
+  constructor(chainId: string, checkpoint?: Uint8Array) {
     if (!/^[0-9a-f]{64}$/i.test(chainId)) throw new Error(`chainId must be 64 hexadecimal digits, not "${chainId}"`);
     this.chainId = hexToBytes(chainId);
+    if (checkpoint !== undefined) this.loadCheckpoint(checkpoint);
   }
 
   get genesis(): Genesis {
@@ -96,10 +105,13 @@ export class ChainVerifier {
           `${protocolVersion}; install a newer release`,
       );
     }
-    this.announcementHeights.push(height);
-    this.epochTimeMs = certificate.header.timeMs;
     this.endHeights.set(epoch, height + maxEpochEndBlocks);
-    this.committees.push(new Committee(info.epoch, info.validators, info.keys));
+    this.enterEpoch({ certificate, info });
+  }
+
+  /** The genesis and the last few epoch proofs. */
+  encodeCheckpoint(): Uint8Array {
+    return encode(Checkpoint, { genesis: this.genesis, proofs: this.lastProofs });
   }
 
   /** Requires signatures from more than `thirdCount` thirds of the stake. */
@@ -223,6 +235,29 @@ export class ChainVerifier {
       this.verifyingKeys.set(cacheKey, (key = new VerifyingKey(consensusKey)));
     }
     return key;
+  }
+
+  private enterEpoch(proof: EpochProof): void {
+    const { certificate, info } = proof;
+    this.announcementHeights[info.epoch - 1] = certificate.header.height;
+    this.epochTimeMs = certificate.header.timeMs;
+    this.committees[info.epoch] = new Committee(info.epoch, info.validators, info.keys);
+    this.lastProofs = [...this.lastProofs, proof].slice(-maxCheckpointProofCount);
+  }
+
+  /** The later proofs are verified, so damage to the first validator set shows here. */
+  private loadCheckpoint(checkpoint: Uint8Array): void {
+    // The decoded fields refer to these bytes, so the caller's are copied.
+    const { genesis, proofs } = decode(Checkpoint, Uint8Array.from(checkpoint));
+    this.addGenesis(genesis);
+    const [first, second] = proofs;
+    if (first !== undefined && second !== undefined && first.info.epoch > 1) {
+      if (first.info.epoch > maxCheckpointEpoch)
+        throw new VerificationError(`the checkpoint's epoch ${first.info.epoch} is too high`);
+      this.skippedHeight = second.certificate.header.height;
+      this.enterEpoch(first);
+    }
+    for (const proof of proofs) this.addEpochProof(proof);
   }
 
   private verifySignature(validator: ValidatorInfo, digest: Uint8Array, signature: Uint8Array, subject: string): void {

@@ -4,6 +4,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import { AccountClient } from "./account-client.js";
 import {
+  anyBytes,
   anyFunction,
   anyObject,
   anyString,
@@ -64,6 +65,11 @@ export interface TraderOptions {
   readonly promisePath?: PromisePath;
   /** Updates above this height are delivered. By default, those from the time of connecting. */
   readonly resumeAfter?: bigint;
+  /**
+   * From `getCheckpoint` in an earlier run. It skips the epochs before it, so that connecting does not grow with the chain's
+   * age. Its first validator set is trusted, so store it where only the program can write.
+   */
+  readonly checkpoint?: Uint8Array;
   /** Accepted for programs of release 0.5.0. It has no effect, because a bundle of up to 128 actions needs one signature. */
   readonly signingThreadCount?: number;
   /** How long an action may wait to be signed before it ends as `not_sent`. The default is 10,000. */
@@ -126,6 +132,7 @@ const checkTraderOptions = createArgumentCheck("new Trader", {
     preferredValidator: optional(integerIn(0, 2 ** 16 - 1)),
     promisePath: optional(oneOf(promisePaths)),
     resumeAfter: optional(satisfying("a bigint from 0", (value) => typeof value === "bigint" && value >= 0n)),
+    checkpoint: optional(anyBytes),
     signingThreadCount: optional(integerIn(0, 4)),
     queueTimeoutMs: optional(milliseconds),
     timeoutMs: optional(milliseconds),
@@ -182,7 +189,10 @@ export class Trader extends EventEmitter<TraderEvents> {
     if (options.seeds.length === 0) throw new Error("seeds must hold at least one validator's address");
     options.seeds.forEach(parseAddress);
     const { signer, openTransport = openTlsTransport, promisePath = "automatic" } = options;
-    const verifier = new ChainVerifier(options.chainId);
+    const verifier = new ChainVerifier(options.chainId, options.checkpoint);
+    if (options.resumeAfter !== undefined && options.resumeAfter < verifier.skippedHeight) {
+      throw new RangeError(`resumeAfter is ${options.resumeAfter}, but the checkpoint starts at ${verifier.skippedHeight}; start without it`);
+    }
     this.context = {
       verifier,
       signer,
@@ -253,6 +263,12 @@ export class Trader extends EventEmitter<TraderEvents> {
 
   get genesis(): Genesis {
     return this.context.verifier.genesis;
+  }
+
+  /** For the option `checkpoint` of a later run. It requires that `connect` has resolved. */
+  @checked({})
+  getCheckpoint(): Uint8Array {
+    return this.context.verifier.encodeCheckpoint();
   }
 
   @checked({})

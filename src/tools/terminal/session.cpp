@@ -4,6 +4,7 @@
 #include "gateway/refusals.hpp"
 #include "gateway/view_format.hpp"
 #include "launch/genesis_file.hpp"
+#include "terminal/checkpoint_file.hpp"
 #include "terminal/order_request.hpp"
 
 namespace tuvalo::terminal {
@@ -59,10 +60,13 @@ Result<std::unique_ptr<Session>> Session::open(const SessionOptions& options, co
   const client::ClientOptions client_options = TUVALO_TRY(make_client_options(options));
   const wallet::TradeKey signer = wallet::get_signer(keys);
   session->chain_id_ = client_options.verifier->get_chain_id();
+  // A devnet with a fixed key seed has the chain id of its earlier runs.
+  if (!options.devnet_directory) load_checkpoint_file(*client_options.verifier);
   client::TraderOptions trader_options{client_options, {signer.key, signer.account}};
   trader_options.listener = session.get();
   trader_options.connect_timeout = session->timeout_;
   session->trader_ = TUVALO_TRY(client::Trader::connect(trader_options));
+  if (!options.devnet_directory) store_checkpoint_file(*client_options.verifier);
   if (const client::ClientStatus status = session->trader_->get_status(); status.state == client::ClientState::stalled)
     session->halt_height_ = status.height;
 

@@ -1,11 +1,26 @@
 #include "client/chain_verifier.hpp"
 
+#include "util/assert.hpp"
+
 namespace tuvalo::client {
 
 using protocol::Hash;
 
 // An epoch ends a few blocks after the result in the next one's proof, and no validator votes far ahead of execution.
 constexpr uint64_t max_epoch_end_blocks = 512;
+constexpr size_t max_checkpoint_proof_count = 4;
+// It bounds the memory for the skipped epochs.
+constexpr protocol::Epoch max_checkpoint_epoch(10'000'000);
+
+namespace {
+
+struct Checkpoint {
+  std::shared_ptr<const protocol::Genesis> genesis;
+  std::deque<protocol::EpochProof> proofs;
+  TUVALO_FIELDS(genesis, proofs)
+};
+
+}  // namespace
 
 Result<std::shared_ptr<ChainVerifier>> ChainVerifier::create(const protocol::Genesis& genesis) {
   auto verifier = std::make_shared<ChainVerifier>(genesis.compute_chain_id());
@@ -55,6 +70,42 @@ Result<> ChainVerifier::add_epoch_proof(const protocol::EpochProof& proof) {
   epoch_time_ms_ = proof.certificate.header.time_ms;
   end_heights_.emplace_back(UINT64_MAX);
   end_earlier_epochs(proof.certificate.header);
+  last_proofs_.push_back(proof);
+  if (last_proofs_.size() > max_checkpoint_proof_count) last_proofs_.pop_front();
+  return {};
+}
+
+Bytes ChainVerifier::encode_checkpoint() const {
+  const std::lock_guard lock(mutex_);
+  TUVALO_ASSERT(genesis_ != nullptr);
+  return encode(Checkpoint{genesis_, last_proofs_});
+}
+
+// The later proofs are verified, so damage to the first validator set shows here.
+Result<> ChainVerifier::load_checkpoint(ByteView checkpoint) {
+  const auto [genesis, proofs] = TUVALO_TRY(decode<Checkpoint>(checkpoint));
+  ChainVerifier loaded(chain_id_);
+  TUVALO_TRY(loaded.add_genesis(genesis));
+  if (proofs.size() > 1 && proofs[0].info.epoch > protocol::Epoch(1)) {
+    const protocol::EpochInfo& info = proofs[0].info;
+    if (info.epoch > max_checkpoint_epoch) return make_error("the checkpoint's epoch {} is too high", info.epoch);
+    loaded.skipped_height_ = proofs[1].certificate.header.height;
+    loaded.committees_.resize(info.epoch.value);
+    loaded.committees_.push_back(TUVALO_TRY(protocol::Committee::create(chain_id_, info)));
+    loaded.end_heights_.assign(info.epoch.value, loaded.skipped_height_);
+    loaded.end_heights_.emplace_back(UINT64_MAX);
+    loaded.last_proofs_.push_back(proofs[0]);
+  }
+  for (const protocol::EpochProof& proof : proofs) TUVALO_TRY(loaded.add_epoch_proof(proof));
+
+  const std::lock_guard lock(mutex_);
+  if (committees_.size() > 1) return make_error("a checkpoint must be loaded before any epoch proof");
+  genesis_ = genesis;
+  committees_ = std::move(loaded.committees_);
+  end_heights_ = std::move(loaded.end_heights_);
+  last_proofs_ = std::move(loaded.last_proofs_);
+  skipped_height_ = loaded.skipped_height_;
+  epoch_time_ms_ = loaded.get_epoch_time_ms();
   return {};
 }
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
 #include <mutex>
 
 #include "protocol/client_messages.hpp"
@@ -29,6 +30,15 @@ class ChainVerifier {
   // A proof of a known epoch is ignored.
   [[nodiscard]] Result<> add_epoch_proof(const protocol::EpochProof& proof);
 
+  // The genesis and the last few epoch proofs, for load_checkpoint() in a later run. Requires the genesis.
+  Bytes encode_checkpoint() const;
+  // Skips the epochs before the checkpoint, so that connecting does not grow with the chain's age. It trusts the
+  // checkpoint's first validator set, so store the checkpoint where only the program can write. Call it before any
+  // client starts. A failure changes nothing.
+  [[nodiscard]] Result<> load_checkpoint(ByteView checkpoint);
+  // Results up to it may be of skipped epochs, and cannot be verified. Zero without a checkpoint.
+  protocol::Height get_skipped_height() const { return skipped_height_; }
+
   // More than a third of stake signed the result.
   [[nodiscard]] Result<> verify_certificate(const protocol::ResultCertificate& certificate);
   // The updates lie under a certified result.
@@ -52,8 +62,10 @@ class ChainVerifier {
   protocol::ChainId chain_id_;
   mutable std::mutex mutex_;
   std::shared_ptr<const protocol::Genesis> genesis_;
-  std::vector<protocol::CommitteePtr> committees_;  // By epoch.
+  std::vector<protocol::CommitteePtr> committees_;  // By epoch. Null for a skipped one.
   std::vector<protocol::Height> end_heights_;       // By epoch: a height that all its results lie below.
+  std::deque<protocol::EpochProof> last_proofs_;
+  protocol::Height skipped_height_;
   std::atomic<uint64_t> epoch_time_ms_ = 0;
   protocol::VerifiedCache verified_{8192};
 };

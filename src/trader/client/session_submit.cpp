@@ -24,18 +24,23 @@ Result<AccountId> Session::add_account(AccountOptions options) {
   }
   const auto index = static_cast<AccountIndex>(context_.accounts.size());
   std::vector<Bundle> bundles = TUVALO_TRY(restore_bundles(index, options));
+  const std::optional<protocol::Height> stored_height = options.resume_after;
+  if (!stored_height && !bundles.empty()) {
+    // The height below the earliest block that can hold one of the bundles.
+    const protocol::Height expiry = std::ranges::min_element(bundles, {}, &Bundle::expiry_height)->expiry_height;
+    options.resume_after = expiry - std::min(expiry.value, protocol::max_expiry_blocks + 1);
+  }
+  if (const protocol::Height skipped = context_.get_verifier().get_skipped_height();
+      options.resume_after.value_or(skipped) < skipped) {
+    return make_error("the account resumes after height {}, but the checkpoint starts at {}; start without it",
+                      *options.resume_after, skipped);
+  }
 
   Account& account = context_.accounts.emplace_back(Account{id, options.key});
   context_.account_indexes.emplace(id, index);
   const auto random_bits = std::bit_cast<uint64_t>(context_.environment.random.generate_bytes<8>());
   account.actions = ActionStream(protocol::make_stream_id(random_bits, context_.options.keeps_hashed_ids));
-  if (options.resume_after) {
-    context_.resumed_height = std::max(context_.resumed_height, *options.resume_after);
-  } else if (!bundles.empty()) {
-    // The height below the earliest block that can hold one of the bundles.
-    const protocol::Height expiry = std::ranges::min_element(bundles, {}, &Bundle::expiry_height)->expiry_height;
-    options.resume_after = expiry - std::min(expiry.value, protocol::max_expiry_blocks + 1);
-  }
+  if (stored_height) context_.resumed_height = std::max(context_.resumed_height, *stored_height);
   if (options.resume_after || context_.head.has_head()) {
     account.stream.emplace(options.resume_after.value_or(context_.head.get_height()));
   }
