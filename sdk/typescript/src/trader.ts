@@ -191,7 +191,9 @@ export class Trader extends EventEmitter<TraderEvents> {
     const { signer, openTransport = openTlsTransport, promisePath = "automatic" } = options;
     const verifier = new ChainVerifier(options.chainId, options.checkpoint);
     if (options.resumeAfter !== undefined && options.resumeAfter < verifier.skippedHeight) {
-      throw new RangeError(`resumeAfter is ${options.resumeAfter}, but the checkpoint starts at ${verifier.skippedHeight}; start without it`);
+      throw new RangeError(
+        `resumeAfter is ${options.resumeAfter}, but the checkpoint starts at ${verifier.skippedHeight}; start without it`,
+      );
     }
     this.context = {
       verifier,

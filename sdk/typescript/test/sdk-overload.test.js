@@ -234,7 +234,7 @@ for (const cause of ["forgery", "stall"]) {
     const countFrame = (frame) => (submitCount += Number(isSubmitFrame(frame))) >= 0;
     const options = { openTransport: interceptMessages(alterMessage, countFrame), promisePath: "light" };
     const trader = await connectTrader(context, devnet, await readKeys(devnet, 0), options);
-    hiddenKinds = ["provenUpdates", "updatesReply", "certificate"];
+    hiddenKinds = ["provenUpdates", "provenHeartbeats", "updatesReply", "certificate"];
     const handle = trader.submitOperation(cancelAll, expiryBlocks);
     assert.equal((await handle.waitForPreconfirmation(timeoutMs)).state, "preconfirmed");
     const { validator } = trader.getStatus();
