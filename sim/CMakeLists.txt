@@ -47,7 +47,8 @@ set_tests_properties(sim.power_loss_of_six_validators_at_the_peak_loses_no_order
 set_property(SOURCE processor_time.cpp PROPERTY COMPILE_DEFINITIONS TUVALO_VERIFY_ITEMS_SYMBOL="${verify_items}"
                                                 TUVALO_APPLY_BLOCK_SYMBOL="${apply_block}"
                                                 TUVALO_FOLLOW_BLOCK_SYMBOL="${follow_block}")
-target_sources(sim_test PRIVATE checker_test.cpp dead_leaders_test.cpp path_misuse_test.cpp priority_test.cpp)
+target_sources(sim_test PRIVATE checker_test.cpp dead_leaders_test.cpp path_misuse_test.cpp priority_test.cpp
+                                stalled_disk_test.cpp)
 gtest_discover_tests(sim_test DISCOVERY_MODE PRE_TEST TEST_PREFIX sim. PROPERTIES TIMEOUT 900)
 # K21 fails the two excluded tests on a few seeds (journal/bugs/t7-link-tests.md).
 foreach(limit network network_with_guards)

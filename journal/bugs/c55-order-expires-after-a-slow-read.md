@@ -1,13 +1,14 @@
-# C55: a cancel expires after a large read on a slow link (open)
+# C55: a cancel expired after a large read on a slow link
 
 **Found by** an independent tester (a model).
 
-**How it showed.** With 9,000 open orders, `order cancel` was dropped in 5 of 10 runs at 1 Mbit/s, in 2 of 10 at 2 Mbit/s, and never without a limit. The error is true. In release 0.4.0 the read itself failed.
+**How it showed.** With 9,000 open orders, `order cancel` was dropped in 5 of 10 runs at 1 Mbit/s, in 2 of 10 at 2 Mbit/s, and never without a limit. The error was true. In release 0.4.0 the read itself failed.
 
-**Cause.** Not traced on real programs. Results wait behind the snapshot, so the newest verified height is seconds old when the command signs, and an expiry is at most 40 blocks above it.
+**Cause.** Results wait behind the snapshot, so the newest verified height is seconds old when the command signs, and an expiry is at most 40 blocks above it.
 
-**Fix.** None was tried. After a slow read, the client could wait for the answer to a new status request before it signs.
+**Fix.** If a read's reply was still arriving after 500 ms, the C++ SDK delivers it only once a new status request has its answer, or after 5 s. Later reads
+wait behind it, so their order is kept. Delaying the signature instead was not possible: `Client::submit` returns the order's id, which covers the expiry.
 
-**Test.** `SlowLinkTest.KnownIssueC55AnOrderThatFollowsASlowReadExpires` is expected to fail.
+**Test.** `SlowLinkTest.AnOrderThatFollowsASlowReadExecutes`. The tester's throttled link was not tried again.
 
-**Cost.** None.
+**Cost.** One round trip after such a read. An order that the C++ SDK signs while the reply is still arriving can still expire, and is reported as dropped.

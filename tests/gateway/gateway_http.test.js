@@ -87,6 +87,9 @@ async function answerAtEachStage() {
   const refused = await gateway.call("GET", "/fapi/v1/order", { orderId: acknowledged.orderId });
   assert.deepEqual([refused.status, refused.stage, refused.reason], ["REJECTED", "saved", "outside_price_band"]);
 
+  const sequenced = await placeOrder({ newOrderRespType: "SEQUENCED" });
+  assert.ok(sequenced.orderId > acknowledged.orderId && sequenced.preconfirmedTimeUs > sequenced.submitTimeUs);
+
   const saved = await placeOrder({ newOrderRespType: "RESULT" });
   assert.ok(saved.submitTimeUs < saved.preconfirmedTimeUs && saved.preconfirmedTimeUs < saved.savedTimeUs);
   assert.deepEqual(await gateway.call("GET", "/tuvalo/v1/orders", { limit: 1 }), [saved]);

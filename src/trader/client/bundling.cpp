@@ -40,6 +40,8 @@ size_t count_bundled_actions(std::span<const QueuedAction> actions, const Bundli
 void move_cancels_first(std::span<QueuedAction> actions) {
   if (std::ranges::any_of(actions, [](const QueuedAction& action) { return action.options.requires_predecessor; }))
     return;
+  // The next action that is submitted may require the last one.
+  if (!actions.empty()) actions = actions.first(actions.size() - 1);
   boost::unordered_flat_set<protocol::ClientOrderId> named_ids;
   std::vector<QueuedAction> others;
   size_t cancel_count = 0;

@@ -17,8 +17,8 @@ struct BundlingRules {
 size_t count_bundled_actions(std::span<const QueuedAction> actions, const BundlingRules& rules);
 
 // Moves each CancelOrder to the front, so that separating cancels from alternating orders takes two bundles. The chain
-// keeps no such cancel behind other actions either. It stays if an earlier action names its order, and nothing moves
-// if an action requires its predecessor.
+// keeps no such cancel behind other actions either. It stays if it is last or an earlier action names its order, and
+// nothing moves if an action requires its predecessor.
 void move_cancels_first(std::span<QueuedAction> actions);
 
 }  // namespace tuvalo::client

@@ -44,6 +44,7 @@ class ConnectionMonitor {
   Instant get_shared_silence_time() const { return shared_silence_time_; }
   // Added to timeouts while pre-confirmations are queued, since a move or a forwarded copy would lengthen the queues.
   Duration get_queue_allowance() const;
+  Duration scale_timeout(Duration timeout) const { return timeout * get_backoff_factor() + get_queue_allowance(); }
   Duration get_connect_timeout() const { return timeouts_.connect * get_backoff_factor(); }
 
  private:

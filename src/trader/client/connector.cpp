@@ -47,12 +47,10 @@ Instant Connector::get_next_deadline(bool is_urgent) const {
     return attempt_time_ + (next_target_index_ == 1 ? first_choice_hedge_delay : idle_hedge_delay);
   }
   if (attempts_.size() >= max_attempt_count) return Instant::max();
-  const auto delayed_count = static_cast<int64_t>(failure_count_ - std::min(failure_count_, immediate_retry_count));
-  const Duration retry_delay = std::min(retry_delay_step * delayed_count, max_retry_delay);
-  if (attempts_.empty()) return attempt_time_ + retry_delay;
+  if (attempts_.empty()) return attempt_time_ + retry_delay_;
   const Duration normal_delay = context_.head.has_head() ? idle_hedge_delay : startup_hedge_delay;
   const int64_t factor = attempts_.size() < prompt_attempt_count ? 1 : late_attempt_delay_factor;
-  return attempt_time_ + std::max(retry_delay, factor * (is_urgent ? urgent_hedge_delay : normal_delay));
+  return attempt_time_ + std::max(retry_delay_, factor * (is_urgent ? urgent_hedge_delay : normal_delay));
 }
 
 void Connector::set_next_target(protocol::ValidatorIndex validator) {
@@ -120,6 +118,8 @@ bool Connector::release(Link& link) {
     return false;
   }
   ++failure_count_;
+  const auto delayed_count = static_cast<int64_t>(failure_count_ - std::min(failure_count_, immediate_retry_count));
+  retry_delay_ = context_.add_jitter(std::min(retry_delay_step * delayed_count, max_retry_delay));
   if (rejecting && (!has_connected_ || failure_count_ >= stale_key_failure_count))
     rejecting_validators_.insert(*rejecting);
   return true;

@@ -42,6 +42,7 @@ class Connector {
   std::set<protocol::ValidatorIndex> rejecting_validators_;  // whose handshake failed since the last status
   size_t next_target_index_ = 0;
   size_t failure_count_ = 0;
+  Duration retry_delay_{};
   Instant attempt_time_ = Instant::min();
 };
 

@@ -55,6 +55,10 @@ struct Context {
   Duration get_wall_clock_offset() const {
     return std::chrono::milliseconds(environment.clock.get_wall_time_ms()) - get_now().time_since_epoch();
   }
+  // From half to one and a half times `delay`, so that clients that fail together do not retry together.
+  Duration add_jitter(Duration delay) const {
+    return delay / 2 + Duration(environment.random.generate_u64() % static_cast<uint64_t>(delay.count() + 1));
+  }
   ChainVerifier& get_verifier() const { return *options.verifier; }
   Listener& get_listener() const { return environment.listener; }
 

@@ -33,14 +33,14 @@ bool HeadTracker::on_result(const protocol::ResultHeader& header, Instant now) {
   height_ = header.height;
   time_ms_ = header.time_ms;
   finalized_at_ = advanced_at_ = confirmed_at_ = now;
-  is_halted_ = false;
+  is_halted_ = is_behind_ = false;
   return true;
 }
 
 void HeadTracker::on_status(protocol::Height height, Duration age, Instant now) {
   if (height != height_) return;
   finalized_at_ = std::min(finalized_at_, now - age);
-  confirmed_at_ = now;
+  if (!is_behind_) confirmed_at_ = now;
 }
 
 void HeadTracker::on_age_sample(const protocol::ResultHeader& header, Instant final_time) {

@@ -21,6 +21,12 @@ class HeadTracker {
   void on_age_sample(const protocol::ResultHeader& header, Instant final_time);
   // After on_status() for the head.
   void classify_status(Duration age, Duration stall_timeout, Instant now);
+  // Another validator has shown that the chain has gone on since the head arrived. Expiries count from that arrival
+  // until the next result.
+  void on_lag() {
+    is_behind_ = true;
+    confirmed_at_ = advanced_at_;
+  }
   // The validators have shown that no higher result exists or can be reached.
   void on_halt() { is_halted_ = true; }
 
@@ -63,6 +69,7 @@ class HeadTracker {
   uint64_t sample_time_ms_ = 0;
   std::optional<Instant> sample_final_time_;
   bool is_halted_ = false;
+  bool is_behind_ = false;
   bool is_age_overstated_ = false;
 };
 

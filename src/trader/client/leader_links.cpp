@@ -105,7 +105,7 @@ void LeaderLinks::release(const Link& link) {
   Entry* entry = find_entry(link);
   if (entry == nullptr) return;
   entry->link.reset();
-  entry->next_open_time = context_.get_now() + first_reopen_delay * (1 << entry->failure_count);
+  entry->next_open_time = context_.get_now() + context_.add_jitter(first_reopen_delay * (1 << entry->failure_count));
   entry->failure_count = std::min(entry->failure_count + 1, max_reopen_exponent);
 }
 

@@ -10,14 +10,17 @@
 
 namespace tuvalo::client {
 
-// The last four double from the second failover that they cause, up to 32 times their value, and shrink while replies
-// come, so an overloaded client does not move for ever. Two measured round trips are added to each.
+// The last five double from the second failover that they cause, up to 32 times their value, and shrink while replies
+// come, so an overloaded client does not move for ever. Two measured round trips are added to the last four.
 struct Timeouts {
   // The client asks for a status after this much silence while an order awaits its pre-confirmation, and after this
   // long without news of a block while one awaits its outcome, and otherwise. The last must stay below 1.5 s.
   Duration unconfirmed_probe_delay = 15ms;
   Duration unresolved_probe_delay = 150ms;
   Duration idle_probe_delay = 1s;
+  // While orders are unresolved and its validator shows no new block for this long, the client asks other validators.
+  // If one is ahead, it counts expiries from the estimated height of the chain, and moves after `stall`.
+  Duration lag = 200ms;
   // The age of the newest block at which the chain counts as stalled.
   Duration stall = 500ms;
   // The client moves when a status request has no reply, an order has neither pre-confirmation nor refusal, or a new

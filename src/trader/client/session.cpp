@@ -7,6 +7,10 @@ constexpr Duration stall_report_interval = 1s;
 // With a connection, a late status usually means that the client's own loop is behind, and probes detect the rest.
 constexpr Duration connected_status_slack = 10s;
 
+// A read is held if its reply was still arriving this long after it began.
+constexpr Duration slow_read_duration = 500ms;
+constexpr Duration max_read_hold = 5s;
+
 // Above this age the reported state is `stalled`, however far the failover timeouts have backed off.
 Duration get_max_live_age(const Timeouts& timeouts) { return timeouts.idle_probe_delay + 4 * timeouts.stall; }
 
@@ -90,6 +94,8 @@ Demand Session::get_demand() {
 
 void Session::poll() {
   watch_primary();
+  probe_other_validator();
+  release_held_reads(context_.get_now() - max_read_hold);
   if (synchronizer_.is_busy()) poll_synchronizer();
   if (Link* promoted = connector_.promote_link(leader_links_)) {
     adopt_primary(*promoted);
@@ -140,8 +146,11 @@ void Session::watch_primary() {
   Link* primary = connector_.get_primary();
   if (primary == nullptr) return;
   // Timeouts count from the end of a requested transfer, as they do from a new connection.
-  if (reader_.is_receiving() || (recovery_.is_busy() && primary->poll_transfer()))
-    monitor_.on_transfer(context_.get_now());
+  if (reader_.is_receiving() || (recovery_.is_busy() && primary->poll_transfer())) {
+    transfer_time_ = context_.get_now();
+    monitor_.on_transfer(transfer_time_);
+    stall_prober_.on_progress(transfer_time_);
+  }
   const MonitorAction action = monitor_.poll(get_demand(), context_.get_now());
   if (action == MonitorAction::send_probe || action == MonitorAction::probe_all_validators) {
     // A move to another dead validator would delay the resent orders until their successors have passed them.
@@ -156,9 +165,37 @@ void Session::watch_primary() {
   }
 }
 
+void Session::probe_other_validator() {
+  if (connector_.get_primary() == nullptr || orders_.get_unresolved_count() == 0) return;
+  const Duration timeout = monitor_.scale_timeout(context_.options.timeouts.lag);
+  const Instant move_time = stall_prober_.get_move_time(monitor_.scale_timeout(context_.options.timeouts.stall));
+  if (context_.get_now() >= move_time) {
+    monitor_.increase_backoff(context_.get_now());
+    return leave_lagging_primary(stall_prober_.get_better_validator());
+  }
+  if (context_.get_now() >= stall_prober_.get_probe_time(timeout)) {
+    const std::vector<protocol::ValidatorInfo> targets = witness_links_.get_targets();
+    if (targets.size() < 2) return;
+    const protocol::ValidatorInfo& target = targets[1 + stall_prober_.get_probe_count() % (targets.size() - 1)];
+    // A new link gets a certified status by itself.
+    if (Link* link = witness_links_.find_ready_link(target, monitor_.get_connect_timeout()))
+      link->request_certified_status();
+    stall_prober_.on_probe(context_.get_now());
+  }
+  set_timer(std::min(stall_prober_.get_probe_time(timeout), move_time));
+}
+
+void Session::leave_lagging_primary(protocol::ValidatorIndex better_validator) {
+  Link& primary = *connector_.get_primary();
+  on_close(primary, {fmt::format("leaving validator {}: validator {} shows a newer block", *primary.get_validator(),
+                                 better_validator)});
+  connector_.set_next_target(better_validator);
+}
+
 void Session::adopt_primary(Link& link) {
   monitor_.on_connected(link.get_round_trip(), context_.get_now());
   block_interval_ = std::chrono::milliseconds(context_.get_verifier().get_genesis()->block_interval_ms);
+  stall_prober_.on_progress(context_.get_now());
   min_round_trip_ = link.get_round_trip();
   orders_.record_move();
   ++primary_count_;
@@ -263,21 +300,37 @@ void Session::poll_synchronizer() {
     context_.synchronized_height = context_.head.get_height();
     synchronizer_.finish();
   } else if (is_lagging) {
-    on_close(*primary,
-             {fmt::format("leaving validator {}: validator {} shows a newer block", validator, target->validator)});
-    connector_.set_next_target(target->validator);
+    leave_lagging_primary(target->validator);
     synchronizer_.clear_observations();
   }
 }
 
+template <class Snapshot>
+std::function<void(Result<Snapshot>)> Session::await_current_head(std::function<void(Result<Snapshot>)> on_read) {
+  return [this, start_time = context_.get_now(), on_read = std::move(on_read)](Result<Snapshot> snapshot) {
+    if (held_reads_.empty() && transfer_time_ < start_time + slow_read_duration) return on_read(std::move(snapshot));
+    held_reads_.emplace_back(context_.get_now(), [on_read, snapshot = std::move(snapshot)] { on_read(snapshot); });
+    if (Link* primary = connector_.get_primary()) primary->send(protocol::StatusRequest{context_.head.get_height()});
+  };
+}
+
+void Session::release_held_reads(Instant time) {
+  while (!held_reads_.empty() && held_reads_.front().first <= time) {
+    const Task deliver_read = std::move(held_reads_.front().second);
+    held_reads_.pop_front();
+    deliver_read();
+  }
+  if (!held_reads_.empty()) set_timer(held_reads_.front().first + max_read_hold);
+}
+
 void Session::read_account(const protocol::AccountId& account, protocol::AccountDetail detail,
                            std::function<void(Result<protocol::AccountSnapshot>)> on_read) {
-  reader_.read_account(account, detail, std::move(on_read));
+  reader_.read_account(account, detail, await_current_head(std::move(on_read)));
   request_poll();
 }
 
 void Session::read_markets(std::function<void(Result<protocol::MarketsSnapshot>)> on_read) {
-  reader_.read_markets(std::move(on_read));
+  reader_.read_markets(await_current_head(std::move(on_read)));
   request_poll();
 }
 

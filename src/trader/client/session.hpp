@@ -11,6 +11,7 @@
 #include "client/reader.hpp"
 #include "client/recovery.hpp"
 #include "client/refusal_search.hpp"
+#include "client/stall_prober.hpp"
 #include "client/synchronizer.hpp"
 
 namespace tuvalo::client {
@@ -72,6 +73,14 @@ class Session final : public Client,
   void set_timer(Instant deadline);
   Demand get_demand();
   void watch_primary();
+  void probe_other_validator();
+  void leave_lagging_primary(protocol::ValidatorIndex better_validator);
+  // Results queue behind a long reply, so an order that followed it at once would count its expiry from an old height.
+  // The returned handler then waits for a new status.
+  template <class Snapshot>
+  std::function<void(Result<Snapshot>)> await_current_head(std::function<void(Result<Snapshot>)> on_read);
+  // Delivers the reads that ended by `time`.
+  void release_held_reads(Instant time);
   void adopt_primary(Link& link);
   bool is_stall_doubtful() const { return is_primary_stalled_ && state_ == ClientState::live; }
   void report_status();
@@ -152,6 +161,7 @@ class Session final : public Client,
 
   Context context_;
   ConnectionMonitor monitor_;
+  StallProber stall_prober_;
   Connector connector_;
   LeaderLinks leader_links_{context_, *this};
   WitnessLinks witness_links_{context_, connector_, leader_links_, *this};
@@ -191,6 +201,9 @@ class Session final : public Client,
   std::optional<crypto::EnvelopeSealer> sealer_;
   std::optional<crypto::Prover> prover_;  // Present with `sealer_`.
   protocol::Height sealer_start_height_;
+
+  Instant transfer_time_ = Instant::min();           // When a long reply was last seen arriving.
+  std::deque<std::pair<Instant, Task>> held_reads_;  // With the time at which each ended.
 
   std::deque<std::pair<Instant, AccountIndex>> login_retries_;
 

@@ -52,6 +52,11 @@ Result<> Session::on_message(Link& link, protocol::ValidatorMessage& message) {
 Result<> Session::handle(Link& link, const protocol::Status& status) {
   if (status.certificate && is_known_epoch(status.certificate->header.epoch)) {
     TUVALO_TRY(context_.get_verifier().verify_certificate(*status.certificate));
+    const Link* primary = connector_.get_primary();
+    if (primary != nullptr && primary != &link && link.get_validator() &&
+        stall_prober_.on_other_result(*link.get_validator(), status.certificate->header.height,
+                                      context_.head.get_height()))
+      context_.head.on_lag();
     // Another validator can be ahead of updates that are still on their way from this client's own.
     if (connector_.get_primary() == nullptr || &link == connector_.get_primary()) {
       if (const std::optional<Instant>& request_time = link.get_status_request_time()) {
@@ -72,7 +77,10 @@ Result<> Session::handle(Link& link, const protocol::Status& status) {
   if (const std::optional<Instant>& request_time = link.get_status_request_time())
     min_round_trip_ = std::min<Duration>(min_round_trip_, context_.get_now() - *request_time);
   // A pushed status has no certificate, so its higher height must not make the verified head look stale.
-  if (status.height <= context_.head.get_height()) status_time_ = context_.get_now();
+  if (status.height <= context_.head.get_height()) {
+    status_time_ = context_.get_now();
+    stall_prober_.on_unchanged_status(status_time_);
+  }
   context_.head.on_status(status.height, get_age(status), status_time_);
   if (status.height == context_.head.get_height())
     context_.head.classify_status(get_age(status), context_.options.timeouts.stall, status_time_);
@@ -80,6 +88,7 @@ Result<> Session::handle(Link& link, const protocol::Status& status) {
   if (std::exchange(is_primary_new_, false)) orders_.resend_old_bundles(!resend_height_);
   TUVALO_TRY(prepare_sealer(link.get_epoch()));
   if (state_ == ClientState::connecting && sealer_) state_ = ClientState::live;
+  if (const std::optional<Instant>& request_time = link.get_status_request_time()) release_held_reads(*request_time);
   return {};
 }
 
@@ -88,6 +97,7 @@ void Session::advance_head(const protocol::Hashed<protocol::ResultHeader>& heade
   if (!context_.head.on_result(header, time)) return;
   status_time_ = time;
   lag_monitor_.on_result(header.time_ms, time);
+  stall_prober_.on_progress(time);
   if (is_first) {
     for (Account& account : context_.accounts) {
       if (!account.stream) account.stream.emplace(header.height);
@@ -217,6 +227,7 @@ Result<> Session::handle(Link& link, const protocol::Refusals& refusals) {
     if (refusal.reason == AdmissionRefusal::overloaded || refusal.reason == AdmissionRefusal::connection_quota)
       account.load_refusal_time = now;
     monitor_.on_refusal(now);
+    stall_prober_.on_refusal(now);
     for (size_t index = 0; index < bundle->orders.size() && !bundle->has_several_copies; ++index)
       account.actions.stop_waiting_for(bundle->get_sequence(index));
     visit_unresolved_orders(*bundle, [&](size_t /*index*/, const OrderRef& order) {

@@ -9,9 +9,9 @@ using protocol::AccountId;
 // About twice what an order with its own signature takes on an idle core.
 constexpr Duration assumed_signing_time = 50us;
 // A refusal changes an account's bundles for this long.
-constexpr Duration refusal_memory = 2s;
-// Below the burst that an account with 1 USD may send.
-constexpr size_t small_bundle_size = 16;
+constexpr Duration refusal_memory = 5s;
+// An account with little or no collateral gets such a bundle admitted.
+constexpr size_t small_bundle_size = 4;
 
 }  // namespace
 

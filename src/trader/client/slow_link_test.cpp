@@ -1,6 +1,4 @@
 // A client whose validator's reply takes seconds to arrive.
-#include <gtest/gtest-spi.h>
-
 #include "client/client_testing.hpp"
 
 namespace tuvalo::client {
@@ -89,14 +87,13 @@ TEST_F(SlowLinkTest, AReadWaitsForAProofThatIsArriving) {
   EXPECT_THAT(trader.errors, testing::IsEmpty());
 }
 
-TEST_F(SlowLinkTest, KnownIssueC55AnOrderThatFollowsASlowReadExpires) {
+TEST_F(SlowLinkTest, AnOrderThatFollowsASlowReadExecutes) {
   const protocol::AccountId account = trader.add_account({make_test_key(0)});
   delay_messages<protocol::AccountReply>(3s);
   trader.client->read_account(account, [&](const auto& /*snapshot*/) { trader.submit(account); });
   ASSERT_TRUE(chain.loop.run_until([&] { return !trader.submitted.empty(); }));
   ASSERT_TRUE(trader.wait_until_resolved());
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(trader.dropped.empty()) << "C55: the order had expired when it was signed",
-                          "C55: ");
+  EXPECT_EQ(trader.saved, trader.submitted);
 }
 
 TEST_F(SlowLinkTest, AReadEndsAlthoughRepliesThatNeverAgreeKeepArriving) {

@@ -214,7 +214,7 @@ ApiResult<> AccountService::submit(Submission submission, ProgressHandler on_pro
   pending_settings_.add_action(tag, action);
   waiters_.emplace_hint(waiters_.end(), tag,
                         Waiter{environment_.clock.get_now() + request_timeout_, submission.market,
-                               submission.awaits_outcome, submission.changed_order_id, std::move(on_progress)});
+                               submission.reply_stage, submission.changed_order_id, std::move(on_progress)});
   if (order != nullptr) unsynced_order_heights_.push_back(status.height);
   return {};
 }
@@ -319,13 +319,21 @@ void AccountService::complete(uint64_t tag, const ApiResult<Progress>& progress)
 
 void AccountService::on_preconfirmed(const client::OrderRef& order, const client::PreconfirmedPtr& preconfirmed) {
   apply(ActionPreconfirmed{order.id, preconfirmed->leader, get_time_us()});
-  const auto found = waiters_.find(order.tag);
-  if (found == waiters_.end() || found->second.awaits_outcome) return;
+  complete_before_outcome(order.tag, ReplyStage::preconfirmed);
+}
+
+void AccountService::on_sequenced(const client::OrderRef& order, const client::PreconfirmedPtr& /*promise*/) {
+  complete_before_outcome(order.tag, ReplyStage::sequenced);
+}
+
+void AccountService::complete_before_outcome(uint64_t tag, ReplyStage stage) {
+  const auto found = waiters_.find(tag);
+  if (found == waiters_.end() || found->second.reply_stage != stage) return;
   if (const std::optional<LocalOrderId> changed_id = found->second.changed_order_id) {
     const Order* changed = store_.find_order(*changed_id);
     if (changed == nullptr || changed->has_ended()) return;
   }
-  complete(order.tag, Progress::preconfirmed);
+  complete(tag, Progress::preconfirmed);
 }
 
 // A leader may carry the action all the same, so its request waits for the outcome or for the proof of a drop.

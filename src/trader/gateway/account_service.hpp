@@ -38,7 +38,7 @@ tl::unexpected<ApiError> make_unknown_acceptance_error();
 struct Submission {
   protocol::TradingAction action;
   protocol::MarketId market = 0;
-  bool awaits_outcome = true;  // If false, the pre-confirmation is reported instead of the outcome.
+  ReplyStage reply_stage = ReplyStage::saved;  // An earlier one is reported as Progress::preconfirmed.
   std::string order_name{};
   // Of a cancel or a modify. If that order ends before the pre-confirmation, the outcome is reported.
   std::optional<LocalOrderId> changed_order_id{};
@@ -125,7 +125,7 @@ class AccountService final : private client::Listener {
   struct Waiter {
     Instant deadline;
     protocol::MarketId market = 0;
-    bool awaits_outcome = true;
+    ReplyStage reply_stage = ReplyStage::saved;
     std::optional<LocalOrderId> changed_order_id;
     ProgressHandler on_progress;
     std::optional<protocol::AdmissionRefusal> admission_refusal{};
@@ -147,6 +147,7 @@ class AccountService final : private client::Listener {
   };
 
   void on_preconfirmed(const client::OrderRef& order, const client::PreconfirmedPtr& preconfirmed) override;
+  void on_sequenced(const client::OrderRef& order, const client::PreconfirmedPtr& promise) override;
   void on_refused(const client::OrderRef& order, protocol::AdmissionRefusal reason) override;
   void on_saved(const client::OrderRef& order, const client::Saved& saved) override;
   void on_dropped(const client::OrderRef& order) override;
@@ -185,6 +186,7 @@ class AccountService final : private client::Listener {
   void check_protocol_version();
   void tick();
   void complete(uint64_t tag, const ApiResult<Progress>& progress);
+  void complete_before_outcome(uint64_t tag, ReplyStage stage);
   void wait_for_condition(std::function<bool()> is_satisfied, std::function<void(bool)> on_end);
   void complete_condition_waiters();
   void handle_in_order(Task handle, protocol::MarketId market = 0, protocol::Height height = {});

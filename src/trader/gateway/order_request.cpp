@@ -70,8 +70,11 @@ ApiResult<Side> parse_side(const Parameters& parameters) {
   return parameters.get_choice<Side>("side", {{"BUY", Side::buy}, {"SELL", Side::sell}});
 }
 
-ApiResult<bool> parse_awaits_outcome(const Parameters& parameters, bool fallback) {
-  return parameters.get_choice<bool>("newOrderRespType", {{"ACK", false}, {"RESULT", true}}, fallback);
+ApiResult<ReplyStage> parse_reply_stage(const Parameters& parameters, ReplyStage fallback) {
+  return parameters.get_choice<ReplyStage>(
+      "newOrderRespType",
+      {{"ACK", ReplyStage::preconfirmed}, {"SEQUENCED", ReplyStage::sequenced}, {"RESULT", ReplyStage::saved}},
+      fallback);
 }
 
 ApiResult<> check_modify_parameters(const Parameters& parameters, const PlaceOrder& terms) {
@@ -122,8 +125,8 @@ ApiResult<OrderRequest> parse_order_request(const Parameters& parameters, const 
   if (trigger == TriggerType::none && parameters.find(trigger_name)) {
     return make_api_error(ErrorCode::invalid_parameter, "This order type takes no '{}'.", trigger_name);
   }
-  const bool awaits_outcome = TUVALO_TRY(parse_awaits_outcome(parameters, false));
-  return OrderRequest{order, TUVALO_TRY(parse_name(parameters)), awaits_outcome};
+  const ReplyStage reply_stage = TUVALO_TRY(parse_reply_stage(parameters, ReplyStage::preconfirmed));
+  return OrderRequest{order, TUVALO_TRY(parse_name(parameters)), reply_stage};
 }
 
 }  // namespace tuvalo::gateway

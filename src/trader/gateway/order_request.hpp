@@ -2,13 +2,14 @@
 #pragma once
 
 #include "gateway/markets.hpp"
+#include "gateway/reply.hpp"
 
 namespace tuvalo::gateway {
 
 struct OrderRequest {
   protocol::PlaceOrder order;  // Without its id.
   std::string name;            // Empty if the request has none.
-  bool awaits_outcome = false;
+  ReplyStage reply_stage = ReplyStage::preconfirmed;
   bool is_name_generated = false;
 };
 
@@ -19,8 +20,8 @@ struct OrderRequest {
                                                      const Market& market);
 [[nodiscard]] ApiResult<protocol::Size> parse_quantity(const Parameters& parameters, const Market& market);
 [[nodiscard]] ApiResult<protocol::Side> parse_side(const Parameters& parameters);
-// Reads newOrderRespType: false for ACK, and true for RESULT.
-[[nodiscard]] ApiResult<bool> parse_awaits_outcome(const Parameters& parameters, bool fallback);
+// Reads newOrderRespType.
+[[nodiscard]] ApiResult<ReplyStage> parse_reply_stage(const Parameters& parameters, ReplyStage fallback);
 // Fails if a modify's parameters ask for anything but another price or quantity than `terms` has.
 [[nodiscard]] ApiResult<> check_modify_parameters(const Parameters& parameters, const protocol::PlaceOrder& terms);
 

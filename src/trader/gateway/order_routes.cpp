@@ -139,9 +139,9 @@ ApiResult<> submit_order(AccountService& account, OrderRequest request, std::opt
   }
   if (!request.is_name_generated) TUVALO_TRY(account.check_unused_names());
   const LocalOrderId id = is_listed ? *queued_id : account.get_store().get_next_order_id();
-  const bool awaits_outcome =
-      request.awaits_outcome || is_refusal_likely(order, account.get_markets()->get_market(order.market).status);
-  return account.submit({order, order.market, awaits_outcome, std::move(request.name)},
+  const bool is_doubtful = is_refusal_likely(order, account.get_markets()->get_market(order.market).status);
+  const ReplyStage reply_stage = is_doubtful ? ReplyStage::saved : request.reply_stage;
+  return account.submit({order, order.market, reply_stage, std::move(request.name)},
                         [&account, id, describe, reply](const ApiResult<Progress>& progress) {
                           if (!progress) return reply(tl::unexpected(progress.error()));
                           reply_with_order(account, id, describe, reply);
@@ -266,8 +266,8 @@ ApiResult<> submit_cancel(AccountService& account, const Parameters& parameters,
                           const Reply& reply) {
   const Order& order = *TUVALO_TRY(find_open_order(account, parameters, ErrorCode::cancel_rejected));
   const protocol::CancelOrder cancel{order.terms.client_order_id, order.terms.market};
-  const bool awaits_outcome = TUVALO_TRY(parse_awaits_outcome(parameters, true));
-  return change_order(account, {{cancel, cancel.market, awaits_outcome, {}, order.id}, describe}, reply);
+  const ReplyStage reply_stage = TUVALO_TRY(parse_reply_stage(parameters, ReplyStage::saved));
+  return change_order(account, {{cancel, cancel.market, reply_stage, {}, order.id}, describe}, reply);
 }
 
 // Only a cancel whose order may still be in the queue waits there.
@@ -292,8 +292,8 @@ ApiResult<> submit_modify(AccountService& account, const Parameters& parameters,
   protocol::AmendOrder amend{order.terms.client_order_id, order.terms.market};
   amend.price = TUVALO_TRY(parse_price(parameters, "price", market));
   amend.total_size = TUVALO_TRY(parse_quantity(parameters, market));
-  const bool awaits_outcome = TUVALO_TRY(parse_awaits_outcome(parameters, true));
-  return change_order(account, {{amend, amend.market, awaits_outcome, {}, order.id}, describe}, reply);
+  const ReplyStage reply_stage = TUVALO_TRY(parse_reply_stage(parameters, ReplyStage::saved));
+  return change_order(account, {{amend, amend.market, reply_stage, {}, order.id}, describe}, reply);
 }
 
 ApiResult<> modify_order(AccountService& account, const Parameters& parameters, Describe describe, const Reply& reply) {

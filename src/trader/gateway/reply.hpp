@@ -6,6 +6,9 @@
 
 namespace tuvalo::gateway {
 
+// How far an action must get before its request is answered.
+enum class ReplyStage : uint8_t { preconfirmed, sequenced, saved };
+
 class ReplyBody {
  public:
   ReplyBody() = default;

@@ -1,0 +1,35 @@
+// A trader whose validator's disk stalls loses no order.
+#include "sim/cluster_testing.hpp"
+#include "sim/load_generator.hpp"
+
+namespace tuvalo::sim {
+namespace {
+
+using StalledDiskTest = ClusterTest;
+
+TEST_F(StalledDiskTest, DirectAndLightClientsMoveBeforeAnOrderExpires) {
+  start({.stakes_usd = std::vector<uint64_t>(7, 10'000), .epoch_blocks = 10'000});
+  LoadGenerator direct_trader(*cluster, 40, 0);
+  LoadGenerator light_trader(*cluster, 41, 0);
+  const std::array generators{&direct_trader, &light_trader};
+  ASSERT_TRUE(wait_until([&] { return std::ranges::all_of(generators, &LoadGenerator::is_registered); }));
+  direct_trader.set_rate(500);
+  light_trader.set_rate(17);
+  run_for(1s);
+  get_host(0).conditions.disk_latency = 10s;
+  run_for(3s);
+  for (LoadGenerator* generator : generators) generator->set_rate(0);
+  ASSERT_TRUE(wait_until([&] { return std::ranges::none_of(generators, &LoadGenerator::get_unresolved_count); }));
+
+  for (const LoadGenerator* generator : generators) {
+    const std::vector<LoadRecord>& records = generator->get_records();
+    EXPECT_EQ(std::ranges::count(records, std::optional<Duration>(), &LoadRecord::finality_delay), 0)
+        << "of " << records.size();
+    const Duration max_delay = std::ranges::max(records, {}, &LoadRecord::finality_delay).finality_delay.value();
+    EXPECT_LT(max_delay / 1ms, 700);
+    fmt::print("longest wait for finality: {} ms\n", max_delay / 1ms);
+  }
+}
+
+}  // namespace
+}  // namespace tuvalo::sim
