@@ -76,6 +76,7 @@ export class AccountClient implements SessionHandler {
     const { stream } = this.tracker;
     this.queue = new BundleQueue(new BundleSigner(context, this.session, stream), stream, {
       getNextPacketTimeMs: () => (this.session.canSign ? this.sender.nextPacketTimeMs : Infinity),
+      countPendingOrders: () => this.tracker.countPendingOrders(),
       sendBundles: (bundles) => {
         for (const bundle of bundles) this.tracker.addBundle(bundle, this.session.activeTimeMs);
         this.sender.sendBundles(bundles);

@@ -13,10 +13,14 @@ import type { AdmissionRefusal } from "./schema/messages.js";
 const refusalMemoryMs = 5000;
 /** Validators admit a bundle whole, and an account past its quota has a burst of only a few actions. */
 const rationedSlotCount = 4;
+/** An overload limits the pending orders to this share of their count at its refusal, or to one packet. */
+const windowShare = 0.5;
 
 export interface BundleSink {
   /** The monotonic time before which a packet that is not full must not leave. Infinite while none can. */
   getNextPacketTimeMs(): number;
+  /** The orders that have left, and are neither refused nor resolved. */
+  countPendingOrders(): number;
   sendBundles(bundles: SentBundle[]): void;
 }
 
@@ -56,6 +60,8 @@ export class BundleQueue {
   private timer: NodeJS.Timeout | undefined;
   private separateCancelsUntilMs = -Infinity;
   private rationedUntilMs = -Infinity;
+  /** Without it, the rest of a burst would be refused as fast as it is signed. */
+  private window = { orderCount: Infinity, endTimeMs: -Infinity };
 
   constructor(
     private readonly signer: Pick<BundleSigner, "signSubmissions">,
@@ -82,6 +88,8 @@ export class BundleQueue {
     const endTimeMs = performance.now() + refusalMemoryMs;
     if (reason === "overloaded" || reason === "account_quota") this.separateCancelsUntilMs = endTimeMs;
     if (reason === "account_quota") this.rationedUntilMs = endTimeMs;
+    if (reason !== "overloaded" || this.length === 0) return;
+    this.window = { orderCount: Math.max(windowShare * this.sink.countPendingOrders(), maxPacketSlotCount), endTimeMs };
   }
 
   discardOrders(reason: string): void {
@@ -114,6 +122,8 @@ export class BundleQueue {
     }
     if (nowMs < this.separateCancelsUntilMs)
       this.submissions.unshift(...moveCancelsFirst(this.submissions.splice(0, maxPacketSlotCount)));
+    const { orderCount, endTimeMs } = this.window;
+    const isWindowFull = nowMs < endTimeMs && this.sink.countPendingOrders() >= orderCount;
     const bundles: SentBundle[] = [];
     let slotCount = 0;
     while (
@@ -121,6 +131,7 @@ export class BundleQueue {
       this.registration?.isFinal !== false &&
       slotCount + maxBundleSlotCount <= maxPacketSlotCount
     ) {
+      if (isWindowFull && this.submissions[0]?.batch.kind !== "cancels") break;
       const submissions = this.takeSubmissions(this.countNextBundle(nowMs));
       const [first] = submissions as [Submission];
       this.registration = first.batch.kind === "registration" ? first.orders[0] : undefined;

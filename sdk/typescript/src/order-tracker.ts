@@ -39,6 +39,13 @@ export class OrderTracker {
     return this.knownUpdateHeight > this.deliveredHeight;
   }
 
+  /** The unresolved orders that no validator has refused. */
+  countPendingOrders(): number {
+    let count = 0;
+    for (const { state, unresolvedCount } of this.bundles.values()) if (state !== "refused") count += unresolvedCount;
+    return count;
+  }
+
   getOldestUnconfirmedTimeMs(): number | undefined {
     return this.unconfirmedSendTimesMs.values().next().value;
   }

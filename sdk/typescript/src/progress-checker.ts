@@ -29,6 +29,8 @@ export class ProgressChecker {
     const unchangedMs = session.unchangedHeadMs;
     const nowMs = performance.now();
     if (unchangedMs < session.scaleTimeout(overdueResultMs) || nowMs < this.nextCheckTimeMs) return;
+    // An overloaded validator falls behind too, and its traders would take their load to the others.
+    if (session.answers.isOverloadedAt(session.activeTimeMs - unchangedMs)) return;
     // A halt is long, and every trader with orders asks in it.
     this.nextCheckTimeMs = nowMs + Math.min(Math.max(unchangedMs / 4, firstIntervalMs), maxIntervalMs);
     const others = this.witnesses.rankValidators(new Set()).filter(({ index }) => index !== session.validator?.index);

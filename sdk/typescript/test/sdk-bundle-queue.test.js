@@ -21,12 +21,13 @@ const withdrawal = { kind: "withdraw", amount: 1n, destination: key };
 
 /** `packets` gets, for each packet, the slot counts of its bundles. */
 function createQueue() {
-  const harness = { packets: [], nextPacketTimeMs: 0 };
+  const harness = { packets: [], nextPacketTimeMs: 0, pendingCount: 0 };
   const signSubmissions = (submissions) => ({
     slotCount: submissions.reduce((count, { batch }) => count + batch.slotCount, 0),
   });
   harness.queue = new BundleQueue({ signSubmissions }, new ActionStream(), {
     getNextPacketTimeMs: () => harness.nextPacketTimeMs,
+    countPendingOrders: () => harness.pendingCount,
     sendBundles: (bundles) => harness.packets.push(bundles.map(({ slotCount }) => slotCount)),
   });
   harness.addBatch = (batch, options) => {
@@ -113,6 +114,19 @@ test("in an overload a cancel passes queued actions, unless one names its order 
   assert.deepEqual(await takePackets(), [[1, 1, 2]]);
   addEach(alternating, { requiresPredecessor: true });
   assert.deepEqual((await takePackets()).flat(), Array(6).fill(1));
+});
+
+test("an overload halves the pending orders of a burst, and holds back no cancel at the head of the queue", async () => {
+  const harness = createQueue();
+  harness.pendingCount = 4000;
+  harness.addEach([quote, { ...cancel, clientOrderId: 2n }, quote]);
+  harness.queue.onRefusal("overloaded");
+  harness.pendingCount = 2000;
+  for (let turn = 0; turn < 3; ++turn) await setImmediate();
+  assert.deepEqual(harness.packets.splice(0), [[1]]);
+  harness.pendingCount = 1999;
+  harness.queue.scheduleSigning();
+  assert.deepEqual(await harness.takePackets(), [[2]]);
 });
 
 test("a batch that cannot be signed in time ends whole as not_sent", async () => {

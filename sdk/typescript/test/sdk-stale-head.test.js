@@ -6,6 +6,7 @@ import { decode, encode, openTlsTransport } from "@tuvalo/sdk";
 
 import { Devnet, waitUntil } from "../../../tests/harness/devnet.js";
 import { fetchJson } from "../../../tests/harness/observations.js";
+import { AnswerMonitor } from "../dist/answer-monitor.js";
 import { drawBackoffMs } from "../dist/backoff.js";
 import { TraderMessage, ValidatorMessage } from "../dist/schema/messages.js";
 import { allocateClientOrderId, connectTrader, interceptMessages, readKeys } from "./support.js";
@@ -63,6 +64,11 @@ test("O12: a halt, and a forged result of another validator, do not make a valid
   const forgeResult = (message) =>
     message.certificate ? { ...message, certificate: { ...message.certificate, signatures: [] } } : message;
   assert.match(await runUntilStallFailover(context, "direct", isIngress, forgeResult), /no result above/);
+});
+
+test("O12: a validator that was refusing orders is not left for being behind", async (context) => {
+  context.mock.method(AnswerMonitor.prototype, "isOverloadedAt", () => true);
+  assert.match(await runUntilStallFailover(context, "direct", isIngress), /no result above/);
 });
 
 /** While `heldFrames` is set, it collects the frames of the trader's own validator. */
