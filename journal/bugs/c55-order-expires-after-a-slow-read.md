@@ -12,3 +12,6 @@ wait behind it, so their order is kept. Delaying the signature instead was not p
 **Test.** `SlowLinkTest.AnOrderThatFollowsASlowReadExecutes`. The tester's throttled link was not tried again.
 
 **Cost.** One round trip after such a read. An order that the C++ SDK signs while the reply is still arriving can still expire, and is reported as dropped.
+
+**The TypeScript SDK** gives an action its id later, so it delays the signature: nothing is signed while a status request is, or the last one was, over 1 s late. That alone would
+let a validator stop a trader by answering late, so one that stays late for 1 s without a transfer is left. `sdk-stale-head.test.js` tests both.

@@ -23,3 +23,7 @@ The figures are from the simulator, with 7 validators; the last column is `Overl
 guess that a longer wait would cure those refusals was wrong. A trace showed that the overloaded validator itself fell behind, and that its clients then took their load to the other lanes.
 
 **Tests.** `StalledDiskTest` in the simulator, and `StalledValidatorTest` of the client.
+
+**The TypeScript SDK** asks after 150 ms. It takes the other validator's certificate as its head and moves at once, unless its validator was refusing its orders. On a devnet whose
+validator took 3 s per sync, release 0.5.0 moved after 1,378-1,677 ms and lost 40-71 of about 850 orders, in three runs. It now moves after 166-265 ms and lost none, in three runs on each path.
+The simulator runs only the C++ SDK, so the effect of the earlier move on quiet lanes is not measured. Its tests are in `sdk-stale-head.test.js`.
