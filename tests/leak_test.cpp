@@ -14,6 +14,7 @@
 #include "node/verifier.hpp"
 #include "storage/secret_store.hpp"
 #include "storage/snapshot_store.hpp"
+#include "util/compact_codec.hpp"
 
 namespace tuvalo::harness {
 namespace {
@@ -56,6 +57,15 @@ class Markers {
     add_bytes(name, bytes);
     patterns_.push_back({name, std::to_string(value), true});
     if (!decimal_text.empty()) patterns_.push_back({name, decimal_text, true});
+  }
+
+  // As account updates hold them. A few such bytes would occur by chance in ciphertext, so short values come in pairs.
+  void add_compact_values(const std::string& name, const auto&... values) {
+    Bytes bytes;
+    Encoder encoder(bytes);
+    CompactEncoder(encoder).write(values...);
+    ASSERT_GE(bytes.size(), 7) << name;
+    add_bytes(name, bytes);
   }
 
   const std::vector<Pattern>& get_patterns() const { return patterns_; }
@@ -153,13 +163,18 @@ class LeakTest : public testing::Test {
     const protocol::MarketParameters& market = devnet.genesis.markets[0];
     for (const protocol::Price price : {fill_price, resting_price, refused_price}) {
       markers.add_number("price", price.value, exchange::format_price(price, market));
+      markers.add_compact_values("price and size", price, order_size);
     }
     markers.add_number("size", order_size.value, exchange::format_size(order_size, market));
     for (const Money amount : {deposit_amount, deposit_amount + devnet.header.initial_balance, withdrawal_amount,
                                Money(fill_price.value * order_size.value)}) {
       markers.add_number("amount", amount.value, exchange::format_money(amount));
+      markers.add_compact_values("amount", amount);
     }
-    for (int64_t offset = 0; offset < 3; ++offset) markers.add_number("client order id", first_order_id + offset);
+    for (int64_t offset = 0; offset < 3; ++offset) {
+      markers.add_number("client order id", first_order_id + offset);
+      markers.add_compact_values("client order id", first_order_id + offset);
+    }
     markers.add_bytes("destination", protocol::get_evm_address(destination));
     for (const uint32_t trader : {0, 1}) {
       const crypto::TraderKeys keys = devnet.derive_trader_keys(trader);
@@ -307,7 +322,7 @@ TEST_F(LeakTest, NothingThatAnOutsiderCanGetHoldsAMarkedValue) {
   for (const std::string& history : histories)
     EXPECT_THAT(markers.find_markers(history), IsSupersetOf({"price", "size", "amount"}));
   EXPECT_THAT(markers.find_markers(decrypted["updates"]),
-              IsSupersetOf({"price", "size", "amount", "account", "client order id"}));
+              IsSupersetOf({"price and size", "amount", "account", "client order id"}));
   EXPECT_THAT(markers.find_markers(decrypted["snapshot"]), IsSupersetOf({"price", "size", "amount", "stealth key"}));
   EXPECT_THAT(markers.find_markers(decrypted["secrets"]), testing::ElementsAre("epoch secret"));
   for (const Markers::Pattern& pattern : markers.get_patterns()) {

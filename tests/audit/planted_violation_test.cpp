@@ -196,36 +196,36 @@ void expect_determinism_violations(const RecordedRun& run) {
   expect_violation(run, "P2 .*node-0 has another result", [](Evidence& evidence) {
     evidence.edit_result = [](PublishedResult& result) { result.certificate.header.update_root[0] ^= 1; };
   });
-  expect_violation(run, "P2 .*expected the balance", [](Evidence& evidence) { ++evidence.get_order_update().balance; });
-  expect_violation(run, "P2 .*its events add up to", [](Evidence& evidence) {
+  expect_violation(run, "P2 violated.*expected the balance", [](Evidence& evidence) { ++evidence.get_order_update().balance; });
+  expect_violation(run, "P2 violated.*its events add up to", [](Evidence& evidence) {
     for (UpdateRecord& record : evidence.records.updates)
       record.update.balance.value += static_cast<int64_t>(record.update.height.value);
   });
-  expect_violation(run, "P2 .*expected withdrawal", [](Evidence& evidence) {
+  expect_violation(run, "P2 violated.*expected withdrawal", [](Evidence& evidence) {
     evidence.find_update([](const auto& update) { return !update.withdrawals.empty(); })
         .withdrawals[0]
         .destination[31] ^= 1;
   });
-  expect_violation(run, "P2 .*expected first_fill_number", [](Evidence& evidence) {
+  expect_violation(run, "P2 violated.*expected first_fill_number", [](Evidence& evidence) {
     ++evidence.find_update([](const auto& update) { return update.first_fill_number != 0; }).first_fill_number;
   });
-  expect_violation(run, "P2 .*expected outcome",
+  expect_violation(run, "P2 violated.*expected outcome",
                    [](Evidence& evidence) { ++evidence.get_order_update().outcomes[0].event_count; });
-  expect_violation(run, "P2 .*executed twice", [](Evidence& evidence) {
+  expect_violation(run, "P2 violated.*executed twice", [](Evidence& evidence) {
     std::vector<OrderOutcome>& outcomes = evidence.get_order_update().outcomes;
     outcomes.push_back(outcomes.front());
   });
-  expect_violation(run, "P2 .*outside its expiry window", [](Evidence& evidence) {
+  expect_violation(run, "P2 violated.*outside its expiry window", [](Evidence& evidence) {
     evidence.get_saved_order().expiry_height = evidence.get_saved_order().saved_height - 1;
   });
-  expect_violation(run, "P2 .*no history deposited", [](Evidence& evidence) { evidence.records.deposits.pop_back(); });
+  expect_violation(run, "P2 violated.*no history deposited", [](Evidence& evidence) { evidence.records.deposits.pop_back(); });
   for (const bool has_bodies : {true, false}) {
-    expect_violation(run, "P2 .*expected event", [&](Evidence& evidence) {
+    expect_violation(run, "P2 violated.*expected event", [&](Evidence& evidence) {
       evidence.has_bodies = has_bodies;
       ++evidence.get_fill(FillType::taker).price;
     });
   }
-  expect_violation(run, "P2 .*(bankruptcy price|to be 4:\\(none [0-9]+ [01] 2 )",
+  expect_violation(run, "P2 violated.*(bankruptcy price|to be 4:\\(none [0-9]+ [01] 2 )",
                    [](Evidence& evidence) { ++evidence.get_fill(FillType::liquidation).fee; });
 }
 

@@ -12,6 +12,8 @@ constexpr Height run_end_blocks = 60;
 constexpr Height solvency_scan_blocks = 50;
 // An account below two-thirds of maintenance margin must be traded out within this many blocks.
 constexpr Height max_insolvent_blocks = 200;
+constexpr uint64_t registration_slot_count = 3;
+
 uint64_t count_unknown_orders(const PublishedResult& result, const BlockOrders& orders) {
   // Without the bodies a copy looks like another client's order, but only the latter leaves a gap in the positions.
   const bool has_positions = orders.is_pruned && result.block.version > 1 && !orders.executed.empty();
@@ -76,11 +78,12 @@ uint64_t FillChecker::count_setup_copies(const BlockOrders& orders, const BlockA
   return copy_count;
 }
 
-void FillChecker::find_missing_inputs(uint64_t unknown_envelope_count, std::span<const UpdateRecord* const> updates) {
+void FillChecker::find_missing_inputs(protocol::ProtocolVersion version, uint64_t unknown_envelope_count, std::span<const UpdateRecord* const> updates) {
   if (!missing_input_.empty()) return;
-  // One envelope per trader, before any trading, is the devnet's registration.
-  if (update_count_ == 0) setup_envelope_count_ += std::exchange(unknown_envelope_count, 0);
-  if (unknown_envelope_count > 0 || setup_envelope_count_ > coverages_.size())
+  // Before any trading, the devnet registers each trader. Before bundles, that took one envelope.
+  const uint64_t envelope_slot_count = version > protocol::last_frozen_version ? 1 : registration_slot_count;
+  if (update_count_ == 0) setup_slot_count_ += std::exchange(unknown_envelope_count, 0) * envelope_slot_count;
+  if (unknown_envelope_count > 0 || setup_slot_count_ > coverages_.size() * registration_slot_count)
     missing_input_ = fmt::format("block {} holds orders that are in none of the histories", height_);
   for (const UpdateRecord* record : updates) {
     const Height expected_height = coverages_[record->trader].update_height;
@@ -149,7 +152,7 @@ void FillChecker::check_block(const PublishedResult& result, const BlockOrders& 
   height_ = result.get_height();
   const std::vector<const UpdateRecord*> updates = collect_records(records);
   if (stop_cause_.empty()) {
-    find_missing_inputs(count_unknown_orders(result, orders) - count_setup_copies(orders, arrivals), updates);
+    find_missing_inputs(result.block.version, count_unknown_orders(result, orders) - count_setup_copies(orders, arrivals), updates);
     if (const Objection objection = recompute_block(result, orders.executed, updates)) {
       if (missing_input_.empty())
         findings_.add_violation(Promise::determinism, "wrong result at height {}: {}", height_, *objection);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/bundle.hpp"
+
 namespace tuvalo::audit {
 namespace {
 
@@ -38,11 +40,12 @@ uint64_t OrderLedger::find_carried_orders(std::span<const CarriedOrder> carried_
     const CarriedOrder& carried = carried_orders[index];
     const auto entry = orders_by_id_.find(carried.id);
     if (entry == orders_by_id_.end()) {
-      known_count += carried.height == height_ && has_expired(carried.id);
+      if (carried.height == height_) known_count += find_expired_slot_count(carried.id);
       continue;
     }
     Order& order = *entry->second;
-    known_count += carried.height == height_ && order.record.resolution != Resolution::unresolved;
+    if (carried.height == height_ && order.record.resolution != Resolution::unresolved)
+      known_count += count_slots(order.record);
     if (may_be_in_pruned_block(order.record)) continue;
     if (order.carried_height == 0) order.carried_height = carried.height;
     if (are_presented && carried.is_valid && order.arrival.height == 0) order.arrival = {height_, index};
@@ -50,15 +53,23 @@ uint64_t OrderLedger::find_carried_orders(std::span<const CarriedOrder> carried_
   return known_count;
 }
 
-bool OrderLedger::has_expired(const Hash& id) const {
-  return std::ranges::any_of(expired_ids_, [&](const auto& ids) { return ids.contains(IdHash()(id)); });
+uint8_t OrderLedger::count_slots(const OrderRecord& record) const {
+  if (version_ <= protocol::last_frozen_version) return 1;
+  return static_cast<uint8_t>(protocol::count_slots({{}, protocol::AccountAction{{}, record.action}}));
+}
+
+uint8_t OrderLedger::find_expired_slot_count(const Hash& id) const {
+  for (const auto& slot_counts : expired_ids_) {
+    if (const auto found = slot_counts.find(IdHash()(id)); found != slot_counts.end()) return found->second;
+  }
+  return 0;
 }
 
 // Returns null unless this is the first outcome of one of the history's orders.
 OrderLedger::Order* OrderLedger::accept_outcome(TraderIndex trader, const OrderOutcome& outcome) {
   const auto entry = orders_by_id_.find(outcome.order_id);
   // Another run or client may have sent it. The recomputation finds an outcome that nobody's order explains.
-  if (entry == orders_by_id_.end() && !has_expired(outcome.order_id)) return nullptr;
+  if (entry == orders_by_id_.end() && find_expired_slot_count(outcome.order_id) == 0) return nullptr;
   if (entry == orders_by_id_.end() || entry->second->record.trader != trader) {
     findings_.add_violation(Promise::determinism,
                             "order {} executed for trader {} at height {}, outside its expiry window or unsent",
@@ -100,6 +111,7 @@ void OrderLedger::check_update_link(const UpdateRecord& record) {
 void OrderLedger::add_block(const CertifiedBlock& block, const HeightRecords& records, BlockOrders& orders) {
   const Block& header = block.result.block;
   height_ = header.height.value;
+  version_ = header.version;
   preconfirmations_.add_block(header);
   add_orders(records);
   if (height_ % expired_generation_blocks == 0) {
@@ -172,7 +184,7 @@ void OrderLedger::retire_orders(Height last_expiry_height) {
     for (const Order& order : expired.mapped()) {
       check_resolution(order);
       orders_by_id_.erase(order.record.id);
-      expired_ids_[0].insert(IdHash()(order.record.id));
+      expired_ids_[0].emplace(IdHash()(order.record.id), count_slots(order.record));
     }
   }
 }

@@ -3,7 +3,6 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
-#include <boost/unordered/unordered_flat_set.hpp>
 #include <span>
 
 #include "audit/cluster_reader.hpp"
@@ -43,10 +42,12 @@ class OrderLedger {
   };
 
   void add_orders(const HeightRecords& records);
-  // Returns the number of envelopes that the history explains.
+  // Returns the number of slots that the history explains.
   uint64_t find_carried_orders(std::span<const CarriedOrder> carried_orders, bool are_presented);
   bool may_be_in_pruned_block(const OrderRecord& record) const;
-  bool has_expired(const Hash& id) const;
+  uint8_t count_slots(const OrderRecord& record) const;
+  // Zero unless the order expired lately.
+  uint8_t find_expired_slot_count(const Hash& id) const;
   Order* accept_outcome(TraderIndex trader, const OrderOutcome& outcome);
   void check_update_link(const UpdateRecord& record);
   void retire_orders(Height last_expiry_height);
@@ -54,14 +55,15 @@ class OrderLedger {
 
   Findings& findings_;
   Height height_ = 0;
+  protocol::ProtocolVersion version_ = 0;  // of the block at `height_`
   Height pruned_height_ = 0;  // The last whose bodies no node holds.
   std::map<Height, std::deque<Order>> orders_by_expiry_;
   boost::unordered_flat_map<Hash, Order*, IdHash> orders_by_id_;
   std::vector<Order> unresolved_orders_;
   PreconfirmationCounter preconfirmations_{findings_};
   StreamChecker streams_{findings_};
-  // Hashes of the ids of orders that expired lately, in two generations.
-  std::array<boost::unordered_flat_set<size_t>, 2> expired_ids_;
+  // Hashes of the ids of orders that expired lately, with their slot counts, in two generations.
+  std::array<boost::unordered_flat_map<size_t, uint8_t>, 2> expired_ids_;
   boost::unordered_flat_map<TraderIndex, std::pair<Height, int64_t>> last_balances_;
   std::map<std::string_view, uint64_t> counts_;
 };
