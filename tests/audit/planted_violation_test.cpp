@@ -3,6 +3,7 @@
 
 #include "audit/audit.hpp"
 #include "audit/privacy.hpp"
+#include "devnet/funding.hpp"
 #include "harness/cluster.hpp"
 #include "load/check.hpp"
 
@@ -77,7 +78,8 @@ class RecordedRun {
     plant(evidence);
     AuditOptions options{.history_paths = {write_history(evidence.records)},
                          .reads = evidence.reads,
-                         .accounts = {300, cluster_.get_devnet().header.initial_balance.value},
+                         .accounts = {300, cluster_.get_devnet().header.initial_balance.value,
+                                      devnet::read_registration_order(cluster_.get_devnet()).value()},
                          .catch_up_timeout = std::chrono::seconds(0),
                          .is_strict = true};
     for (size_t index = 0; index < fetchers_.size(); ++index) {
@@ -196,7 +198,8 @@ void expect_determinism_violations(const RecordedRun& run) {
   expect_violation(run, "P2 .*node-0 has another result", [](Evidence& evidence) {
     evidence.edit_result = [](PublishedResult& result) { result.certificate.header.update_root[0] ^= 1; };
   });
-  expect_violation(run, "P2 violated.*expected the balance", [](Evidence& evidence) { ++evidence.get_order_update().balance; });
+  expect_violation(run, "P2 violated.*expected the balance",
+                   [](Evidence& evidence) { ++evidence.get_order_update().balance; });
   expect_violation(run, "P2 violated.*its events add up to", [](Evidence& evidence) {
     for (UpdateRecord& record : evidence.records.updates)
       record.update.balance.value += static_cast<int64_t>(record.update.height.value);
@@ -218,7 +221,8 @@ void expect_determinism_violations(const RecordedRun& run) {
   expect_violation(run, "P2 violated.*outside its expiry window", [](Evidence& evidence) {
     evidence.get_saved_order().expiry_height = evidence.get_saved_order().saved_height - 1;
   });
-  expect_violation(run, "P2 violated.*no history deposited", [](Evidence& evidence) { evidence.records.deposits.pop_back(); });
+  expect_violation(run, "P2 violated.*no history deposited",
+                   [](Evidence& evidence) { evidence.records.deposits.pop_back(); });
   for (const bool has_bodies : {true, false}) {
     expect_violation(run, "P2 violated.*expected event", [&](Evidence& evidence) {
       evidence.has_bodies = has_bodies;

@@ -78,7 +78,8 @@ uint64_t FillChecker::count_setup_copies(const BlockOrders& orders, const BlockA
   return copy_count;
 }
 
-void FillChecker::find_missing_inputs(protocol::ProtocolVersion version, uint64_t unknown_envelope_count, std::span<const UpdateRecord* const> updates) {
+void FillChecker::find_missing_inputs(protocol::ProtocolVersion version, uint64_t unknown_envelope_count,
+                                      std::span<const UpdateRecord* const> updates) {
   if (!missing_input_.empty()) return;
   // Before any trading, the devnet registers each trader. Before bundles, that took one envelope.
   const uint64_t envelope_slot_count = version > protocol::last_frozen_version ? 1 : registration_slot_count;
@@ -152,7 +153,8 @@ void FillChecker::check_block(const PublishedResult& result, const BlockOrders& 
   height_ = result.get_height();
   const std::vector<const UpdateRecord*> updates = collect_records(records);
   if (stop_cause_.empty()) {
-    find_missing_inputs(result.block.version, count_unknown_orders(result, orders) - count_setup_copies(orders, arrivals), updates);
+    find_missing_inputs(result.block.version,
+                        count_unknown_orders(result, orders) - count_setup_copies(orders, arrivals), updates);
     if (const Objection objection = recompute_block(result, orders.executed, updates)) {
       if (missing_input_.empty())
         findings_.add_violation(Promise::determinism, "wrong result at height {}: {}", height_, *objection);

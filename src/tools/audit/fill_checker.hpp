@@ -33,7 +33,8 @@ class FillChecker {
   Coverage& extend_coverage(TraderIndex trader, Height run_last_height);
   std::vector<const UpdateRecord*> collect_records(std::span<const HeightRecords> records);
   uint64_t count_setup_copies(const BlockOrders& orders, const BlockArrivals& arrivals);
-  void find_missing_inputs(protocol::ProtocolVersion version, uint64_t unknown_envelope_count, std::span<const UpdateRecord* const> updates);
+  void find_missing_inputs(protocol::ProtocolVersion version, uint64_t unknown_envelope_count,
+                           std::span<const UpdateRecord* const> updates);
   void compare_with_reference(const PublishedResult& result, std::span<const ExecutedOrder> orders,
                               std::span<const UpdateRecord* const> updates);
   Objection recompute_block(const PublishedResult& result, std::span<const ExecutedOrder> orders,

@@ -183,8 +183,9 @@ TEST(AuditTest, CopyOfARegistrationIsNotAnotherClientsOrder) {
     FillChecker checker({}, {1, initial_balance}, findings);
     PublishedResult result{};
     result.block.height.value = 1;
-    result.certificate.header.order_count = 2;
-    checker.check_block(result, {}, {}, {.presented = {{Hash{1}, 1}, {is_copy ? Hash{1} : Hash{2}, 1}}});
+    result.certificate.header.order_count = 4;  // A registration has three slots.
+    checker.check_block(result, {}, {},
+                        {.presented = {{Hash{1}, 1}, {Hash{2}, 1}, {Hash{3}, 1}, {is_copy ? Hash{1} : Hash{4}, 1}}});
 
     result.block.height.value = 2;
     result.certificate.header.order_count = 0;

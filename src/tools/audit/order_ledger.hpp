@@ -56,7 +56,7 @@ class OrderLedger {
   Findings& findings_;
   Height height_ = 0;
   protocol::ProtocolVersion version_ = 0;  // of the block at `height_`
-  Height pruned_height_ = 0;  // The last whose bodies no node holds.
+  Height pruned_height_ = 0;               // The last whose bodies no node holds.
   std::map<Height, std::deque<Order>> orders_by_expiry_;
   boost::unordered_flat_map<Hash, Order*, IdHash> orders_by_id_;
   std::vector<Order> unresolved_orders_;
