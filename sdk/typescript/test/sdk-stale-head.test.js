@@ -1,6 +1,7 @@
 // A trader whose validator's results stop or come late, while the chain goes on.
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
+import { setImmediate } from "node:timers/promises";
 
 import { decode, encode, openTlsTransport } from "@tuvalo/sdk";
 
@@ -93,14 +94,19 @@ test("C55: an order that follows a slow read does not take its expiry from the s
   const { trader, network } = await connectHoldingTrader(context);
   const isWitnessSending = context.mock.method(trader.client, "isWitnessSending", () => true);
   network.heldFrames = [];
-  await waitUntil("a status is held", () => network.heldFrames.length > 0);
+  const findStatusIndex = () =>
+    network.heldFrames.findIndex((frame) => decode(ValidatorMessage, frame).kind === "status");
+  await waitUntil("a status is held", () => findStatusIndex() >= 0);
   const lastHeight = (await fetchHeight()) + 60;
   await waitUntil("an expiry from that status has passed", async () => (await fetchHeight()) > lastHeight);
+  // The frames behind that status, with newer results, are still in transit when the order is submitted.
+  for (const frame of network.heldFrames.splice(0, findStatusIndex() + 1)) network.deliverFrame(frame);
+  const addBundle = context.mock.method(trader.client.tracker, "addBundle");
+  cancelUnusedId(trader);
+  await setImmediate();
   for (const frame of network.heldFrames.splice(0)) network.deliverFrame(frame);
   network.heldFrames = undefined;
   isWitnessSending.mock.restore();
-  const addBundle = context.mock.method(trader.client.tracker, "addBundle");
-  cancelUnusedId(trader);
   const call = await waitUntil("the order is signed", () => addBundle.mock.calls[0]);
   assert.ok(call.arguments[0].expiryHeight > lastHeight);
 });
