@@ -22,6 +22,7 @@ class BundleTest : public testing::Test {
 
   std::vector<std::optional<Refusal>> execute_atomically(const std::vector<AccountOperation>& operations) const {
     std::vector<std::optional<Refusal>> refusals;
+    refusals.reserve(operations.size());
     for (const client::OrderHandle& handle : maker->submit_batch(operations, {.expiry_blocks = 36, .is_atomic = true}))
       refusals.push_back(require_value(handle.wait_until_final(default_timeout)).outcome.value().refusal);
     return refusals;
@@ -30,6 +31,7 @@ class BundleTest : public testing::Test {
   std::vector<protocol::ClientOrderId> read_open_ids() const {
     std::vector<protocol::ClientOrderId> ids;
     const protocol::AccountSnapshot snapshot = require_value(maker->read_account());
+    ids.reserve(snapshot.view.open_orders.size());
     for (const protocol::OpenOrderView& open : snapshot.view.open_orders) ids.push_back(open.order.client_order_id);
     return ids;
   }

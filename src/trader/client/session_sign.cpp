@@ -28,6 +28,7 @@ void sign_jobs(std::span<SigningJob> jobs) {
 
 Result<std::vector<Bundle>> Session::restore_bundles(AccountIndex account, const AccountOptions& options) const {
   std::vector<Bundle> bundles;
+  bundles.reserve(options.awaited_actions.size());
   for (const auto& [id, expiry_height, tag] : options.awaited_actions)
     bundles.push_back(
         {.account = account, .expiry_height = expiry_height, .orders = {Order{id, tag}}, .is_refused = true});

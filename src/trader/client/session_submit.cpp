@@ -104,8 +104,9 @@ Result<void, SubmitError> Session::enqueue(const AccountId& account, const proto
   std::vector<QueuedAction>& queue = context_.accounts[index].queued_actions;
   if (queue.empty()) queued_accounts_.push_back(index);
   queue.push_back({operation, options});
+  ++queued_count_;
   // In between, the timer of the next packet is set.
-  if (++queued_count_ == 1 || queued_count_ >= full_packet_order_count) request_poll();
+  if (queued_count_ == 1 || queued_count_ >= full_packet_order_count) request_poll();
   return {};
 }
 
