@@ -70,8 +70,6 @@ export interface TraderOptions {
    * age. Its first validator set is trusted, so store it where only the program can write.
    */
   readonly checkpoint?: Uint8Array;
-  /** Accepted for programs of release 0.5.0. It has no effect, because a bundle of up to 128 actions needs one signature. */
-  readonly signingThreadCount?: number;
   /** How long an action may wait to be signed before it ends as `not_sent`. The default is 10,000. */
   readonly queueTimeoutMs?: number;
   /** How long `connect` and each read may take. The default is 10,000. */
@@ -133,7 +131,6 @@ const checkTraderOptions = createArgumentCheck("new Trader", {
     promisePath: optional(oneOf(promisePaths)),
     resumeAfter: optional(satisfying("a bigint from 0", (value) => typeof value === "bigint" && value >= 0n)),
     checkpoint: optional(anyBytes),
-    signingThreadCount: optional(integerIn(0, 4)),
     queueTimeoutMs: optional(milliseconds),
     timeoutMs: optional(milliseconds),
     openTransport: optional(anyFunction),
