@@ -9,15 +9,21 @@ at the time of writing. `make format` generates this index.
 - [One Merkle leaf per account and block, not per order](decisions/account-updates.md)
 - [Finding a stealth address](decisions/address-index.md)
 - [A checker that shares no code with the node](decisions/audit.md)
+- [The audit of a chain that started before protocol version 4](decisions/audit-of-upgraded-chains.md)
 - [The baseline](decisions/baseline.md)
 - [Batch log: a short sync before each vote](decisions/batch-log.md)
 - [A block age that cannot be too low](decisions/block-age.md)
 - [Block time when clocks are wrong](decisions/block-time.md)
 - [The bridge contract](decisions/bridge-contract.md)
+- [The bridge process](decisions/bridge-process.md)
 - [Browser pages](decisions/browser-pages.md)
 - [The build's time](decisions/build-time.md)
+- [Bundles in the C++ SDK, the gateway and the load generator](decisions/bundles-in-the-cpp-sdk.md)
+- [Execution by bundles, atomic bundles and compact updates](decisions/bundle-execution.md)
+- [Bundles: padded at rest, unpadded between validators](decisions/bundle-format.md)
 - [Pre-confirming a burst](decisions/burst-latency.md)
 - [What floods of reads and bulk work cost other traders](decisions/bystanders.md)
+- [Cancels of resting orders execute first](decisions/cancels-first.md)
 - [Catching up](decisions/catch-up.md)
 - [Client failover](decisions/client-failover.md)
 - [Checking the TypeScript SDK and the gateway under faults](decisions/client-fault-test.md)
@@ -49,8 +55,11 @@ at the time of writing. `make format` generates this index.
 - [A safe retry after a power loss, without a disk wait](decisions/gateway-durability.md)
 - [Where the gateway's added time goes](decisions/gateway-latency.md)
 - [What a gateway's lists say about rows that it lacks](decisions/gateway-list-completeness.md)
+- [Heartbeats: results certify state and absence](decisions/heartbeats.md)
 - [Checking histories](decisions/history-check.md)
+- [History segments and pruning](decisions/history-segments.md)
 - [Limits of the HTTP server, and name lookups](decisions/http-limits.md)
+- [Profit at a paused mark pays for no other loss](decisions/kept-profit.md)
 - [Which batches a validator keeps and accepts](decisions/lane-retention.md)
 - [Noticing a failed leader sooner](decisions/leader-detection.md)
 - [Skipping a failed leader inside its own slot](decisions/leader-failure.md)
@@ -64,6 +73,7 @@ at the time of writing. `make format` generates this index.
 - [The cost of a message, a batch and a block](decisions/message-costs.md)
 - [One history checker](decisions/one-history-checker.md)
 - [One identity per validator](decisions/one-identity-per-validator.md)
+- [One process per consensus key](decisions/one-process-per-key.md)
 - [One reference model for the tests and the audit](decisions/one-reference-model.md)
 - [Padding a block's outputs](decisions/output-padding.md)
 - [Overload: refuse early, and keep clients where they are](decisions/overload.md)
@@ -95,6 +105,7 @@ at the time of writing. `make format` generates this index.
 - [The stand-in proof and its calibration](decisions/stand-in-proof.md)
 - [A statement that says how complete it is](decisions/statement-completeness.md)
 - [Statements: finding and proving 10,000 trades among 50M outputs](decisions/statement-lookup.md)
+- [Statements by range](decisions/statement-ranges.md)
 - [Deriving stealth addresses](decisions/stealth-derivation.md)
 - [Stopping at a fork](decisions/stopping-at-a-fork.md)
 - [Keeping a trader's actions in order](decisions/streams.md)
@@ -102,6 +113,8 @@ at the time of writing. `make format` generates this index.
 - [Thread priorities](decisions/thread-priorities.md)
 - [Funding from the time-weighted premium](decisions/time-weighted-funding.md)
 - [The TLS transport](decisions/tls-transport.md)
+- [Two events: preconfirmed and sequenced](decisions/two-events.md)
+- [Bundles in the TypeScript SDK](decisions/typescript-sdk-bundles.md)
 - [Writing the TypeScript SDK from the documents](decisions/typescript-sdk-from-docs.md)
 - [The TypeScript SDK's speed](decisions/typescript-sdk-speed.md)
 - [The trading page never retries an order](decisions/unresolved-actions.md)
@@ -112,6 +125,7 @@ at the time of writing. `make format` generates this index.
 - [The last verdict of a block](decisions/verdict-latency.md)
 - [Did the fixes of protocol version 4 cost speed?](decisions/version-4-speed-check.md)
 - [Review of the tests that changed with protocol version 4](decisions/version-4-test-review.md)
+- [Where the time goes](decisions/where-the-time-goes.md)
 - [Simulate whole nodes, not only state machines](decisions/whole-node-simulation.md)
 - [Withdrawal authorizations without another round of signatures](decisions/withdrawal-authorization.md)
 - [Work and state in the exchange](decisions/work-and-collateral.md)
@@ -174,7 +188,7 @@ at the time of writing. `make format` generates this index.
 - [C52: `evidence submit` exited with 1, and the validator was then slashed](bugs/c52-evidence-exits-1-and-slashes.md)
 - [C53: the SDKs said `live` for seconds of a halt or partition](bugs/c53-live-in-a-second-halt.md)
 - [C54: the SDKs could not connect to an old chain](bugs/c54-connect-timeout-on-an-old-chain.md)
-- [C55: a cancel expires after a large read on a slow link (open)](bugs/c55-order-expires-after-a-slow-read.md)
+- [C55: a cancel expired after a large read on a slow link](bugs/c55-order-expires-after-a-slow-read.md)
 - [C56: misspelled fields and parameters were silently ignored](bugs/c56-unknown-fields-ignored.md)
 - [C57: the example maker's dead-man switch cancelled a stop-loss after the program had exited](bugs/c57-switch-cancels-stop.md)
 - [C58: the TypeScript SDK refused `undefined` fields, and accepted two ineffective requests](bugs/c58-undefined-and-ineffective-fields.md)
@@ -291,6 +305,7 @@ at the time of writing. `make format` generates this index.
 - [K30: state and rights outlive the deposit that paid for them (open in part)](bugs/k30-exchange-state-outlives-deposit.md)
 - [K31: a faulty lane fails honest leaders' rounds (partly open)](bugs/k31-faulty-lane-fails-rounds.md)
 - [K32: `tls.key` alone got epoch secrets, and the operator token travelled in clear](bugs/k32-tls-key-gets-secrets.md)
+- [K33: a surge refuses accounts that are far below their share](bugs/k33-surge-refuses-quiet-accounts.md)
 - [L1: byte rates near zero were accepted](bugs/l1-byte-rates-starve-the-node.md)
 - [L2: `tuvalo check` refused histories of release 0.1.0](bugs/l2-first-history-format.md)
 - [L3: a gateway order of release 0.3.0 executed twice](bugs/l3-counter-ids-execute-twice.md)
@@ -305,7 +320,7 @@ at the time of writing. `make format` generates this index.
 - [O8: overlapping dials kept a halt going after its cause had ended](bugs/o8-redials-prolong-a-halt.md)
 - [O9: expired orders waited for a reply that was lost](bugs/o9-search-awaits-a-lost-reply.md)
 - [O10: a change of stakes stopped verification, and the chain halted](bugs/o10-new-stakes-stop-verification.md)
-- [O12: clients stay with a validator whose disk has stalled (open)](bugs/o12-stalled-disk-keeps-clients.md)
+- [O12: clients stayed with a validator whose disk had stalled](bugs/o12-stalled-disk-keeps-clients.md)
 - [S1: a client with no account locked every trader out](bugs/s1-login-pool.md)
 - [S2: a revoked key stayed logged in](bugs/s2-revoked-login.md)
 - [S3: a stolen key got its own revocation refused](bugs/s3-revocation-quota.md)
@@ -324,6 +339,7 @@ at the time of writing. `make format` generates this index.
 - [T7: the link tests had been narrowed](bugs/t7-link-tests.md)
 - [T8: the audit could pass a wrong result](bugs/t8-audit-gaps.md)
 - [T9: tests that needed a fixed port to be free](bugs/t9-fixed-ports.md)
+- [T10: a poll failed on a node that did not listen yet](bugs/t10-poll-before-listen.md)
 - [V1: no drop proofs after a consensus key rotation](bugs/v1-drop-proofs-after-key-rotation.md)
 - [V2: late votes locked governance](bugs/v2-late-votes-lock-governance.md)
 - [V3: a market vote undid a passed change](bugs/v3-market-vote-reverts-change.md)
@@ -375,8 +391,8 @@ at the time of writing. `make format` generates this index.
 - [V49: one wrong source took a price back to a frozen source's value](bugs/v49-wrong-source-joins-frozen-one.md)
 - [V50: each start of the feeder sent a request into a ban](bugs/v50-feeder-restart-ends-rate-limit.md)
 - [V51: the feeder took `kPEPE` and `1MBABYDOGEUSDT` for the price of one coin](bugs/v51-feeder-misses-unit-prefixes.md)
-- [V52: two frozen sources outvote a live one for up to 60 s](bugs/v52-frozen-sources-outvote-live-one.md)
-- [V53: the feeder ignores `Retry-After` if the body of a 429 is oversized or stalls](bugs/v53-unread-body-discards-retry-after.md)
+- [V52: two frozen sources outvoted a live one for up to 60 s](bugs/v52-frozen-sources-outvote-live-one.md)
+- [V53: the feeder ignored `Retry-After` if the body of a 429 was oversized or stalled](bugs/v53-unread-body-discards-retry-after.md)
 - [V60: `tuvalo status` counted one node for two validators](bugs/v60-status-counts-another-node.md)
 - [W1: The ticket executed a resent order twice](bugs/w1-ticket-repeats-order.md)
 - [W2: The error of a repeated request was shown as a refusal](bugs/w2-browser-repeats-request.md)
@@ -452,7 +468,7 @@ at the time of writing. `make format` generates this index.
 - [X52: a deposit to a mistyped account id was credited to nobody](bugs/x52-account-id-without-checksum.md)
 - [X53: the liquidation price ignored the next margin tier](bugs/x53-liquidation-price-ignores-tiers.md)
 - [X54: a market order needed margin for its whole slippage cap](bugs/x54-market-order-charged-slippage.md)
-- [X55: recommended client order ids stall a block (open)](bugs/x55-client-order-ids-stall-a-block.md)
+- [X55: recommended client order ids stall a block](bugs/x55-client-order-ids-stall-a-block.md)
 - [X56: a cascade's time grows faster than its size](bugs/x56-cascade-is-quadratic.md)
 - [X57: one trader could freeze every mark and all liquidations](bugs/x57-trader-freezes-marks.md)
 - [X58: failing fill-or-kill trigger orders delayed other accounts' stops](bugs/x58-failed-checks-delay-stops.md)

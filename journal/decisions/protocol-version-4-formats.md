@@ -3,8 +3,8 @@
 ## Problem
 
 Bundles, heartbeats, pruning, the bridge and makers' features all change signed or stored bytes, and must share one protocol version. This
-entry fixes the formats together, so that a later part needs no second rewrite of both SDKs. **None of it is built or measured.** The sizes are
-arithmetic, and [docs/protocol.md](../../docs/protocol.md) describes what runs.
+entry fixes the formats together, so that a later part needs no second rewrite of both SDKs. The sizes are arithmetic. **What was built differs:** see [bundles](bundle-format.md),
+[heartbeats](heartbeats.md), [segments](history-segments.md) and [the bridge](bridge-process.md). Makers' features are not built.
 
 ## Bundles
 
