@@ -36,3 +36,12 @@ A root over all accounts' views would have to be recomputed at every price chang
 In a fourth run, on three cores shared with 21 other validators, most timed out, which was not traced.
 
 **Cost.** Such a read takes 2 to 3 s. A client keeps 16 certificates, and its last answers about up to 256 accounts.
+
+## Third attempt
+
+"What cannot be fixed" was wrong about the cost: a root over all views need not follow each price change, only each account's turn. With
+[heartbeats](../decisions/heartbeats.md), one validator proves the markets, and any registered account with up to 128 open orders.
+
+**Tests.** `HeartbeatTest.AFirstReadSucceedsInAHaltWithOneValidatorLeft`, and "with one validator left, a first read is proven" in `sdk-reads.test.js`.
+
+**Still open** for more orders and for the used ids. The test that is expected to fail is now `KnownIssueC37AFirstReadOfManyOrdersFailsInAHaltWithOneValidatorLeft`.

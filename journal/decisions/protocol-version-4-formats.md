@@ -90,6 +90,8 @@ An outcome is then 2 bytes and its event 33, against 45 and 42.
 
 ## Results certify state and absence
 
+[heartbeats.md](heartbeats.md) and [epoch-checkpoints.md](epoch-checkpoints.md) record what was built in place of this section.
+
 ```
 ResultHeader    ..., markets_hash: Hash, withdrawal_count: u64, withdrawal_root: Hash, heartbeat_period_blocks: u16
 Heartbeat       account, height, salt, last_update_height: Height, summary_hash: Hash, open_orders_root: Hash

@@ -1,0 +1,26 @@
+# Epoch checkpoints
+
+## Problem
+
+Each connect verified every epoch since the genesis. After a year that extrapolates to 43 MB and up to 68 s, for every terminal command.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Each proof names the last epoch in which a key or stake changed | It helps only while stakes stand still, and changes a signed format. Not built |
+| Store every verified validator set, and decode on demand | About 30 MB a year for 21 validators, still growing. Not built |
+| **Store the genesis and the last four proofs** | 16 KB for 21 validators |
+
+The client trusts the first of the four sets and verifies the other three proofs. So damage shows without a checksum. A result of a skipped epoch cannot be
+verified, and the client would fetch it for ever, so a `resume_after` below the checkpoint is refused by name.
+
+Loading a checkpoint of epoch 10,000 with 21 validators took 18 to 21 ms of processor time in TypeScript with native signatures (three runs, on a loaded machine).
+The rest of a connect does not depend on the epoch. C++ checks the same 45 signatures, and was not timed.
+
+## What a first connect trusts and costs
+
+It trusts the chain id, and that no past quorum has signed another history since it left. It still verifies every epoch, at the cost above. A checkpoint from a source
+that the user trusts removes both the cost and the second assumption.
+
+The gateway keeps no checkpoint yet. It looks up the first epoch with fill numbers, and may resume from far back.
