@@ -43,6 +43,10 @@ A validator can send true heartbeats ever later, with an age of zero. The old ch
 block time with its monotonic clock, and moves once if they part by 1 s. Asking a third of stake at that point was rejected: an overloaded chain would
 get eight handshakes from every client. After a move the estimate starts afresh, so two faulty validators in a row can keep a constant lag.
 
+The first version of that check trusted fields of the status, and an independent tester (a model) hid updates without bound. It skipped a status whose height was not
+the head's, which a validator can choose. And any age above 500 ms renewed a grace period, meant for the old blocks that become final after a halt. Now the check
+compares the age that the client itself reports, on every push and status. In place of the grace, a lag must last 300 ms, and only a recent block ends a suspicion.
+
 A first read waits for a heartbeat from after the client's start. The first version did not, and a faulty validator could then have hidden an update
 between the heartbeat and the height from which updates are delivered, for good.
 

@@ -2,14 +2,15 @@
 // runs the same scenarios. It compares block time with the monotonic clock, so a wrong wall clock costs one move at most.
 const maxLagMs = 1000;
 const maxWallClockErrorMs = 1000;
-const stallGraceMs = 2000;
+// The blocks that were in flight during a halt become final long after their times, but new ones follow within this.
+const confirmationDelayMs = 300;
 // The host's clock may run this much faster than the validators'.
 const maxClockDrift = 1 / 5000;
 
 export class LagMonitor {
   /** Block time was at least `timeMs` at the monotonic time `atMs`. */
   private sample: { timeMs: number; atMs: number } | undefined;
-  private stallAtMs = -Infinity;
+  private suspicionAtMs: number | undefined;
 
   constructor(wallTimeMs: number, nowMs: number) {
     this.sample = { timeMs: wallTimeMs - maxWallClockErrorMs, atMs: nowMs };
@@ -20,20 +21,24 @@ export class LagMonitor {
     if (timeMs > this.estimateTimeMs(nowMs)) this.sample = { timeMs, atMs: nowMs };
   }
 
-  /** The blocks that were in flight during a stall become final long after their times. */
-  onStall(nowMs: number): void {
-    this.stallAtMs = nowMs;
+  /**
+   * The client's head has the block time `timeMs`, and `ageMs` by its validator's word. Returns true if the chain must be
+   * well past that block, now and also a moment ago. The next result then sets the estimate of block time afresh.
+   */
+  detectLag(timeMs: number, ageMs: number, nowMs: number): boolean {
+    const lagMs = this.estimateTimeMs(nowMs) - timeMs;
+    // A high age ends no suspicion, since a validator could give one every other time.
+    if (lagMs <= maxLagMs) this.suspicionAtMs = undefined;
+    if (lagMs - ageMs <= maxLagMs) return false;
+    this.suspicionAtMs ??= nowMs;
+    if (nowMs - this.suspicionAtMs < confirmationDelayMs) return false;
+    this.sample = this.suspicionAtMs = undefined;
+    return true;
   }
 
-  /**
-   * In reply to a request of `requestTimeMs`, the validator gave `ageMs` for its newest block, of `timeMs`. Returns true
-   * if the chain must be well past that block. The next result then sets the estimate of block time afresh.
-   */
-  detectLag(timeMs: number, ageMs: number, requestTimeMs: number): boolean {
-    if (requestTimeMs < this.stallAtMs + stallGraceMs) return false;
-    if (this.estimateTimeMs(requestTimeMs) - ageMs - timeMs <= maxLagMs) return false;
-    this.sample = undefined;
-    return true;
+  /** Whether a new status would soon decide a suspicion. */
+  isConfirming(nowMs: number): boolean {
+    return nowMs - (this.suspicionAtMs ?? -Infinity) < 2 * confirmationDelayMs;
   }
 
   private estimateTimeMs(nowMs: number): number {

@@ -23,6 +23,11 @@ const unresolvedProbeDelayMs = 150;
 const idleProbeDelayMs = 1000;
 // In block time. A sample costs a round trip and a certificate, and without one the reported age grows by 5% of this.
 const idleAgeSampleIntervalMs = 4000;
+// Above this age of a pushed result, the validator must state it.
+const maxUnsampledAgeMs = 1000;
+const minAgeSampleIntervalMs = 300;
+// A validator that states higher ages counts as stalled. One that only pushes old results would never be left.
+const maxPushedAgeMs = 2000;
 const probeTimeoutMs = 60;
 // Refusals are not signed, so a validator that gives nothing else is left.
 const maxRefusalStreakMs = 1000;
@@ -258,9 +263,7 @@ export class Session {
       if (message.kind === "status") this.handleStatus(link, message);
       if (message.kind === "provenUpdates" || message.kind === "provenHeartbeats") {
         this.addCertificate(message.certificate, true);
-        const intervalMs = message.kind === "provenUpdates" ? idleProbeDelayMs : idleAgeSampleIntervalMs;
-        if (this.head.extrapolationMs >= intervalMs && !link.awaitsStatus)
-          link.sendMessage({ kind: "statusRequest", knownHeight: 0n });
+        this.checkPushedHead(link, message.kind === "provenUpdates" ? idleProbeDelayMs : idleAgeSampleIntervalMs);
       }
     } catch (error) {
       if (!(error instanceof UnknownEpochError)) throw error;
@@ -291,16 +294,21 @@ export class Session {
         this.link?.close(new TimeoutError(`it gives an age of ${status.ageMs} ms for a new block`));
       }
     }
-    this.checkLag(link, status);
+    this.checkLag(this.head.getAgeMs(performance.now()));
   }
 
-  private checkLag({ statusRequestTimeMs }: ValidatorLink, { height, ageMs }: MessageOf<"status">): void {
-    if (this.isStalled || ageMs > stallAgeMs) this.lagMonitor.onStall(performance.now());
-    if (height !== this.head.height || statusRequestTimeMs === undefined) return;
-    if (this.lagMonitor.detectLag(Number(this.head.timeMs), Number(ageMs), statusRequestTimeMs))
-      throw new Error(
-        `it gives the age ${ageMs} ms for the block of height ${height}, which is older by the client's clock`,
-      );
+  private checkPushedHead(link: ValidatorLink, ageSampleIntervalMs: number): void {
+    const ageMs = this.head.getAgeMs(performance.now());
+    const intervalMs = ageMs > maxUnsampledAgeMs ? minAgeSampleIntervalMs : ageSampleIntervalMs;
+    if (this.head.extrapolationMs >= intervalMs && !link.awaitsStatus)
+      link.sendMessage({ kind: "statusRequest", knownHeight: 0n });
+    this.checkLag(Math.min(ageMs, maxPushedAgeMs));
+  }
+
+  private checkLag(ageMs: number): void {
+    const { height, timeMs } = this.head;
+    if (height > 0n && this.lagMonitor.detectLag(Number(timeMs), ageMs, performance.now()))
+      throw new Error(`its newest block, of height ${height}, is well over ${ageMs} ms old by the client's clock`);
   }
 
   private updateSynchronization(link: ValidatorLink): void {
@@ -368,7 +376,7 @@ export class Session {
     if (this.probeTimeMs !== undefined) return;
 
     const maxHeadAgeMs =
-      this.handler.hasUnresolvedOrders() || this.head.isAgeOverstated ? unresolvedProbeDelayMs : idleProbeDelayMs;
+      this.handler.hasUnresolvedOrders() || this.head.isAgeOverstated || this.lagMonitor.isConfirming(performance.now()) ? unresolvedProbeDelayMs : idleProbeDelayMs;
     const delayMs = unconfirmedTimeMs === undefined ? maxHeadAgeMs : unconfirmedProbeDelayMs;
     const quietMs = this.activeTimeMs - Math.max(this.lastReplyTimeMs, unconfirmedTimeMs ?? 0);
     const isHeadOld = performance.now() - this.head.shownAtMs > maxHeadAgeMs || this.delayStartMs !== undefined;

@@ -18,7 +18,7 @@ const requestTimeoutMs = 1000;
 export class UpdateChecker {
   /** One has come, so the account is registered. */
   hasHeartbeats = false;
-  /** The block time of the last one on the current link. */
+  /** The block time of the last one on the current link, or of a status after its login. */
   private heartbeatTimeMs: bigint | undefined;
   private nextCheckTimeMs = performance.now() + checkIntervalMs;
   /** Those that gave the last proof. They are asked first. */
@@ -56,7 +56,9 @@ export class UpdateChecker {
   /** A validator pushes a block's heartbeats before any later message, so its status shows whether it owes one. */
   checkStatus({ height }: MessageOf<"status">): void {
     const { head } = this.session;
-    if (height !== head.height || this.heartbeatTimeMs === undefined) return;
+    // A registered account is owed one within a period of its login.
+    if (this.hasHeartbeats && height === head.height) this.heartbeatTimeMs ??= head.timeMs;
+    if (height < head.height || this.heartbeatTimeMs === undefined) return;
     if (isHeartbeatSuperseded(this.heartbeatTimeMs, head.timeMs))
       throw new Error(`it has withheld a heartbeat up to height ${height}`);
   }

@@ -220,6 +220,8 @@ export class ValidatorLink {
   }
 
   private recordStatus({ state, height, certificate }: MessageOf<"status">): void {
+    if (certificate !== undefined && certificate.header.height !== height)
+      throw new Error(`a status of height ${height} has the certificate of another`);
     const [request] = this.statusRequests;
     // A reply has a certificate unless the request knew its height. A pushed status never has one.
     const isReply = request !== undefined && (certificate !== undefined || height <= request.knownHeight);

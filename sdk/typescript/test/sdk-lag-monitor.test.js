@@ -13,7 +13,6 @@ test("the lag monitor follows the shared scenarios", async () => {
     const [nowMs, timeMs, ageMs] = fields.map(Number);
     if (event === "start") monitor = new LagMonitor(timeMs, nowMs);
     if (event === "result") monitor.onResult(timeMs, nowMs);
-    if (event === "stall") monitor.onStall(nowMs);
     if (event !== "status") continue;
     assert.equal(monitor.detectLag(timeMs, ageMs, nowMs), fields[3] === "lag", line);
     ++statusCount;

@@ -4,7 +4,8 @@ namespace tuvalo::client {
 
 constexpr Duration max_lag = 1s;
 constexpr Duration max_wall_clock_error = 1s;
-constexpr Duration stall_grace = 2s;
+// The blocks that were in flight during a halt become final long after their times, but new ones follow within this.
+constexpr Duration confirmation_delay = 300ms;
 // The host's clock may run this much faster than the validators'.
 constexpr int64_t drift_divisor = 5'000;
 
@@ -23,11 +24,21 @@ void LagMonitor::on_result(uint64_t time_ms, Instant now) {
   sample_time_ = now;
 }
 
-bool LagMonitor::detect_lag(uint64_t time_ms, Duration age, Instant request_time) {
-  if (!time_ || request_time < stall_time_ + stall_grace) return false;
-  if (estimate_time(request_time) - age - std::chrono::milliseconds(time_ms) <= max_lag) return false;
+// Only a recent block ends a suspicion. A high age does not, since a validator could give one every other time.
+bool LagMonitor::detect_lag(uint64_t time_ms, Duration age, Instant now) {
+  if (!time_) return false;
+  const Duration lag = estimate_time(now) - std::chrono::milliseconds(time_ms);
+  if (lag <= max_lag) suspicion_time_.reset();
+  if (lag - age <= max_lag) return false;
+  if (!suspicion_time_) suspicion_time_ = now;
+  if (now - *suspicion_time_ < confirmation_delay) return false;
   time_.reset();
+  suspicion_time_.reset();
   return true;
+}
+
+bool LagMonitor::is_confirming(Instant now) const {
+  return suspicion_time_ && now - *suspicion_time_ < 2 * confirmation_delay;
 }
 
 }  // namespace tuvalo::client

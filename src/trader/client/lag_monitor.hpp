@@ -15,11 +15,11 @@ class LagMonitor {
 
   // A verified result has the block time `time_ms`.
   void on_result(uint64_t time_ms, Instant now);
-  // The blocks that were in flight during a stall become final long after their times.
-  void on_stall(Instant now) { stall_time_ = now; }
-  // In reply to a request of `request_time`, the validator gave `age` for its newest block, of `time_ms`. Returns true
-  // if the chain must be well past that block. The next result then sets the estimate of block time afresh.
-  bool detect_lag(uint64_t time_ms, Duration age, Instant request_time);
+  // The client's head has the block time `time_ms`, and `age` by its validator's word. Returns true if the chain must be
+  // well past that block, now and also a moment ago. The next result then sets the estimate of block time afresh.
+  bool detect_lag(uint64_t time_ms, Duration age, Instant now);
+  // Whether a new status would soon decide a suspicion.
+  bool is_confirming(Instant now) const;
 
  private:
   Duration estimate_time(Instant now) const;
@@ -27,7 +27,7 @@ class LagMonitor {
   // Block time was at least `time_` at `sample_time_`.
   std::optional<Duration> time_;
   Instant sample_time_;
-  Instant stall_time_ = Instant::min();
+  std::optional<Instant> suspicion_time_;
 };
 
 }  // namespace tuvalo::client

@@ -22,7 +22,6 @@ TEST(LagMonitor, FollowsTheSharedScenarios) {
     const Instant now(now_ms * 1ms);
     if (event == "start") monitor.emplace(time_ms, now);
     if (event == "result") monitor.value().on_result(time_ms, now);
-    if (event == "stall") monitor.value().on_stall(now);
     if (event != "status") continue;
     EXPECT_EQ(monitor.value().detect_lag(time_ms, age_ms * 1ms, now), expected == "lag") << line;
     ++status_count;

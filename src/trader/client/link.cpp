@@ -116,6 +116,8 @@ Result<> Link::handle_frame(ByteView frame) {
   }
   if (const auto* status = std::get_if<protocol::Status>(&message)) {
     TUVALO_TRY(check_latest_version(context_));
+    if (status->certificate && status->certificate->header.height != status->height)
+      return make_error("a status of height {} has the certificate of another", status->height);
     if (!verifier.find_committee(status->epoch)) {
       // Each reply brings the next page of epoch proofs.
       hello_time_ = is_ready() ? hello_time_ : context_.get_now();

@@ -84,7 +84,7 @@ Demand Session::get_demand() {
   const auto oldest = orders_.find_oldest_unanswered(context_.head.get_height());
   return {oldest ? std::optional(oldest->send_time) : std::nullopt,
           orders_.get_unresolved_count() > 0 || reader_.is_busy() || state_ == ClientState::connecting ||
-              is_stall_doubtful(),
+              is_stall_doubtful() || lag_monitor_.is_confirming(context_.get_now()),
           is_primary_stalled_ || state_ == ClientState::connecting,
           status_time_,
           stall_time_,

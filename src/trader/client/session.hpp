@@ -135,7 +135,10 @@ class Session final : public Client,
   Result<> handle(Link& link, const protocol::Certificates& reply);
   Result<> handle(Link& link, const protocol::ProvenHeartbeats& proven);
   Result<> handle(Link& link, protocol::ProvenMarkets& proven);
-  Result<> check_primary_status(const Link& primary, const protocol::Status& status);
+  // These three fail if the primary must be left.
+  Result<> check_primary_status(const protocol::Status& status);
+  Result<> check_pushed_head(Link& primary, Duration age_sample_interval);
+  Result<> check_lag(Duration age);
   bool needs_drop_statements(const Account& account) const;
   bool is_known_epoch(protocol::Epoch epoch) const { return context_.get_verifier().find_committee(epoch) != nullptr; }
   void advance_head(const protocol::Hashed<protocol::ResultHeader>& header, Instant time);

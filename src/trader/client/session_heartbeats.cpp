@@ -4,6 +4,11 @@ namespace tuvalo::client {
 
 // In block time. A sample costs a round trip and a certificate, and without one the reported age grows by 5% of this.
 constexpr Duration idle_age_sample_interval = 4s;
+// Above this age of a pushed result, the validator must state it.
+constexpr Duration max_unsampled_age = 1s;
+constexpr Duration min_age_sample_interval = 300ms;
+// A validator that states higher ages counts as stalled. One that only pushes old results would never be left.
+constexpr Duration max_pushed_age = 2s;
 // In block time. It bounds the passes over the accounts.
 constexpr uint64_t heartbeat_check_interval_ms = 100;
 
@@ -13,7 +18,6 @@ Result<> Session::handle(Link& link, const protocol::ProvenHeartbeats& proven) {
   TUVALO_TRY(context_.get_verifier().verify_heartbeats(proven));
   relay_.add_certificate(proven.certificate);
   advance_head(header, context_.get_now());
-  if (context_.head.get_extrapolation() >= idle_age_sample_interval) link.request_certified_status();
   for (const protocol::Heartbeat& heartbeat : proven.heartbeats) {
     const std::optional<AccountIndex> index = context_.find_account_index(heartbeat.account);
     if (!index) continue;
@@ -25,23 +29,33 @@ Result<> Session::handle(Link& link, const protocol::ProvenHeartbeats& proven) {
     deliver_kept_updates(*index);
   }
   is_review_due_ = true;
-  return {};
+  return check_pushed_head(link, idle_age_sample_interval);
+}
+
+Result<> Session::check_pushed_head(Link& primary, Duration age_sample_interval) {
+  const Duration age = context_.head.get_age(context_.get_now());
+  if (context_.head.get_extrapolation() >= (age > max_unsampled_age ? min_age_sample_interval : age_sample_interval))
+    primary.request_certified_status();
+  return check_lag(std::min(age, max_pushed_age));
+}
+
+Result<> Session::check_lag(Duration age) {
+  if (!lag_monitor_.detect_lag(context_.head.get_time_ms(), age, context_.get_now())) return {};
+  return make_error("its newest block, of height {}, is well over {} ms old by the client's clock",
+                    context_.head.get_height(), age / 1ms);
 }
 
 // A validator pushes a block's heartbeats before any later message, so its status shows which ones it owes.
-Result<> Session::check_primary_status(const Link& primary, const protocol::Status& status) {
+Result<> Session::check_primary_status(const protocol::Status& status) {
   const HeadTracker& head = context_.head;
-  const Instant now = context_.get_now();
-  if (is_primary_stalled_ || get_age(status) > context_.options.timeouts.stall) lag_monitor_.on_stall(now);
-  if (status.height != head.get_height()) return {};
-  const std::optional<Instant>& request_time = primary.get_status_request_time();
-  if (request_time && lag_monitor_.detect_lag(head.get_time_ms(), get_age(status), *request_time)) {
-    return make_error("it gives the age {} ms for the block of height {}, which is older by the client's clock",
-                      status.age_ms, status.height);
-  }
-  if (head.get_time_ms() < next_heartbeat_check_ms_) return {};
+  TUVALO_TRY(check_lag(head.get_age(context_.get_now())));
+  if (status.height < head.get_height() || head.get_time_ms() < next_heartbeat_check_ms_) return {};
   next_heartbeat_check_ms_ = head.get_time_ms() + heartbeat_check_interval_ms;
-  for (const Account& account : context_.accounts) {
+  for (Account& account : context_.accounts) {
+    // A registered account is owed one within a period of its login.
+    const bool is_logged_in = account.login_primary_count == primary_count_ && account.is_authorized == true;
+    if (!account.heartbeat_time_ms && account.has_heartbeats && is_logged_in && status.height == head.get_height())
+      account.heartbeat_time_ms = head.get_time_ms();
     if (account.heartbeat_time_ms &&
         protocol::is_heartbeat_superseded(*account.heartbeat_time_ms, head.get_time_ms())) {
       return make_error("it has withheld a heartbeat of account {} up to height {}",

@@ -195,6 +195,77 @@ TEST_F(HeartbeatTest, AValidatorThatShowsOneOldResultAsNewIsLeftWithinTwoSeconds
   EXPECT_THAT(trader.update_heights, ElementsAre(height));
 }
 
+// The validator relays the true chain at half its pace.
+TEST_F(HeartbeatTest, AValidatorThatReplaysTheChainSlowlyIsLeftWhateverItsStatusesSay) {
+  const std::array<std::function<bool(protocol::Status&)>, 6> lies{
+      [](auto& status) { return --status.height, true; },
+      [](auto& status) { return ++status.height, true; },
+      [](auto& status) { return status.age_ms = 501, true; },
+      [](auto& status) { return status.certificate.reset(), --status.height, true; },
+      [](auto& /*status*/) { return false; },
+      [](auto& /*status*/) { return true; }};
+  for (size_t index = 0; index < lies.size(); ++index) {
+    chain.loop.filter_server_frame = nullptr;
+    trader.client.reset();
+    TestClient victim(chain, index);
+    victim.add_account({make_test_key(0)});
+    chain.loop.run_for(1s);
+    const Instant start_time = chain.loop.get_now();
+    const Height start_height = chain.get_height();
+    filter_own_messages([&](ValidatorMessage& message) {
+      auto* status = std::get_if<protocol::Status>(&message);
+      return status == nullptr || lies.at(index)(*status);
+    });
+    for (int step = 0; step < 140 && victim.client->get_status().validator == 0; ++step) {
+      chain.loop.server_delays[ScriptedChain::get_port(0)] = chain.loop.get_now() - start_time;
+      chain.deposits = {account};
+      chain.loop.run_for(50ms);
+      ASSERT_LE(chain.get_height(), std::max(start_height, *victim.client->get_delivered_height(account)) + 70) << index;
+    }
+    EXPECT_NE(victim.client->get_status().validator, 0) << index;
+    chain.loop.server_delays.clear();
+  }
+}
+
+// It answers each request at once with the last result that it has shown, and gives updates ever later.
+TEST_F(HeartbeatTest, AValidatorThatUnderstatesAgesHidesAnUpdateForUnderTwoSeconds) {
+  for (const uint64_t age_ms : {0, 501}) {
+    chain.loop.filter_server_frame = nullptr;
+    trader.client.reset();
+    TestClient victim(chain, age_ms);
+    victim.add_account({make_test_key(0)});
+    chain.loop.run_for(1s);
+    std::deque<protocol::ProvenUpdates> backlog;
+    std::optional<protocol::ResultCertificate> shown;
+    size_t push_count = 0;
+    filter_own_messages([&](ValidatorMessage& message) {
+      if (auto* updates = std::get_if<protocol::ProvenUpdates>(&message)) {
+        backlog.push_back(*updates);
+        if (push_count++ % 2 == 1) return false;
+        *updates = backlog.front();
+        backlog.pop_front();
+        shown = updates->certificate;
+      }
+      if (auto* status = std::get_if<protocol::Status>(&message); status != nullptr && shown)
+        *status = {protocol::ChainState::live, status->epoch, shown->header.height, age_ms, shown};
+      return !is_of<ProvenHeartbeats>(message);
+    });
+    for (int step = 0; step < 200 && victim.client->get_status().validator == 0; ++step) {
+      chain.deposits = {account};
+      chain.loop.run_for(50ms);
+      ASSERT_LT(backlog.size(), 40) << age_ms;
+    }
+    EXPECT_NE(victim.client->get_status().validator, 0) << age_ms;
+  }
+}
+
+TEST_F(HeartbeatTest, ANewValidatorThatSendsNoHeartbeatIsLeft) {
+  intercept_messages<ProvenHeartbeats>(chain, 7, [](const auto& /*proven*/) { return false; });
+  chain.validators[0].ingress.reset();
+  chain.loop.run_for(2500ms);
+  EXPECT_THAT(trader.errors, testing::Contains(HasSubstr("withheld a heartbeat")));
+}
+
 TEST_F(HeartbeatTest, AForgedHeartbeatDropsNoSavedOrder) {
   chain.validators[0].is_denying_updates = true;
   filter_own_messages([](ValidatorMessage& message) {

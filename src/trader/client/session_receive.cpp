@@ -84,7 +84,7 @@ Result<> Session::handle(Link& link, const protocol::Status& status) {
   context_.head.on_status(status.height, get_age(status), status_time_);
   if (status.height == context_.head.get_height())
     context_.head.classify_status(get_age(status), context_.options.timeouts.stall, status_time_);
-  TUVALO_TRY(check_primary_status(link, status));
+  TUVALO_TRY(check_primary_status(status));
   if (std::exchange(is_primary_new_, false)) orders_.resend_old_bundles(!resend_height_);
   TUVALO_TRY(prepare_sealer(link.get_epoch()));
   if (state_ == ClientState::connecting && sealer_) state_ = ClientState::live;
@@ -243,8 +243,8 @@ Result<> Session::handle(Link& link, const protocol::ProvenUpdates& updates) {
   TUVALO_TRY(context_.get_verifier().verify_updates(updates));
   relay_.add_certificate(updates.certificate);
   advance_head(header, context_.get_now());
-  if (&link == connector_.get_primary() && context_.head.get_extrapolation() >= age_sample_interval)
-    link.request_certified_status();
+  if (&link == connector_.get_primary() && header.height == context_.head.get_height())
+    TUVALO_TRY(check_pushed_head(link, age_sample_interval));
   for (const protocol::AccountUpdate& update : updates.updates) {
     const std::optional<AccountIndex> account = context_.find_account_index(update.account);
     if (!account) continue;
