@@ -57,7 +57,32 @@ It needs a value that the exchange rounds and refreshes rarely.
 
 ## Cost
 
-FIGURES
+Processor time per block of 50 ms, from `execution_bench` on one thread of a loaded AMD EPYC, with 120 markets. Medians of three runs, in ms.
+
+| Accounts, orders/s | Heartbeats | Views and leaves | The same with group prefetching | Tree | Per order |
+|---|---|---|---|---|---|
+| 40,000, 150,000 | 3,170 | 4.2 | 4.2 | 0.7 | 0.65 µs |
+| 40,000, 400,000 | 4,610 | 7.5 | 7.4 | 1.2 | 0.43 µs |
+| 400,000, 400,000 | 24,800 | 33 | 20 | 5.9 | 1.3 µs |
+
+The fourth column is `apply_ms` less `follow_ms`, from a later run on a machine as noisy. The guess beforehand was 0.5 µs per heartbeat; it is 0.8 to 1.6, spread over
+SHA-256, cache misses and allocation. Only the copy of the state that reports effects pays.
+
+**This work is on the path to the result.** The views are read on the pool while the applying thread waits, and the tree is built beside the stealth outputs. A root that
+lags by one block would take it off, but a halt would then hide the last block, and two copies of the state would have to pass views to each other. That was not built.
+
+Seven validators and 40,000 light clients on one 32-core host, proof `none`, three runs each in turn. "Before" had the update check off and shared its probes, which no
+real client could. With its defaults, 10,000 clients cost each validator a third of a core.
+
+| | Before | With heartbeats |
+|---|---|---|
+| All validators without clients, cores | 0.95 to 1.02 | 1.38 to 1.51 |
+| Added by 40,000 idle clients, cores | 0.69 to 0.92 | **1.79 to 1.90** |
+| Sockets per client; bytes a second to each | 1; 85 | 1; 1,520 |
+| At 60,000 orders/s for 5 s: pre-confirmation p50 / p99, ms | 1.3 / 10, 2.1 / 19, 2.5 / 25 | 2.0 / 14, 5.6 / 57, 2.3 / 24 |
+| Finality p50 / p99, ms | 50 / 87, 55 / 94, 58 / 107 | 56 / 103, 78 / 142, 57 / 105 |
+
+No order was refused or dropped, and no client moved. Each run's latency follows the time stolen from the host, which was 6, 50 and 32 s. Most of a push's bytes are its certificate.
 
 ## Costs elsewhere
 

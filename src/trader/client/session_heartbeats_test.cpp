@@ -198,10 +198,10 @@ TEST_F(HeartbeatTest, AValidatorThatShowsOneOldResultAsNewIsLeftWithinTwoSeconds
 // The validator relays the true chain at half its pace.
 TEST_F(HeartbeatTest, AValidatorThatReplaysTheChainSlowlyIsLeftWhateverItsStatusesSay) {
   const std::array<std::function<bool(protocol::Status&)>, 6> lies{
-      [](auto& status) { return --status.height, true; },
-      [](auto& status) { return ++status.height, true; },
+      [](auto& status) { return --status.height.value, true; },
+      [](auto& status) { return ++status.height.value, true; },
       [](auto& status) { return status.age_ms = 501, true; },
-      [](auto& status) { return status.certificate.reset(), --status.height, true; },
+      [](auto& status) { return status.certificate.reset(), --status.height.value, true; },
       [](auto& /*status*/) { return false; },
       [](auto& /*status*/) { return true; }};
   for (size_t index = 0; index < lies.size(); ++index) {
