@@ -376,7 +376,9 @@ export class Session {
     if (this.probeTimeMs !== undefined) return;
 
     const maxHeadAgeMs =
-      this.handler.hasUnresolvedOrders() || this.head.isAgeOverstated || this.lagMonitor.isConfirming(performance.now()) ? unresolvedProbeDelayMs : idleProbeDelayMs;
+      this.handler.hasUnresolvedOrders() || this.head.isAgeOverstated || this.lagMonitor.isConfirming(performance.now())
+        ? unresolvedProbeDelayMs
+        : idleProbeDelayMs;
     const delayMs = unconfirmedTimeMs === undefined ? maxHeadAgeMs : unconfirmedProbeDelayMs;
     const quietMs = this.activeTimeMs - Math.max(this.lastReplyTimeMs, unconfirmedTimeMs ?? 0);
     const isHeadOld = performance.now() - this.head.shownAtMs > maxHeadAgeMs || this.delayStartMs !== undefined;

@@ -28,7 +28,8 @@ struct Account {
   protocol::Height update_height;    // Of its latest update that was delivered or missed, or that a login reply named.
   protocol::Height read_height;      // Of the last read that was returned.
   bool has_heartbeats = false;       // One has come, so the account is registered.
-  std::optional<uint64_t> heartbeat_time_ms;  // The block time of the last one under the current login at the primary, or of a status after that login.
+  std::optional<uint64_t> heartbeat_time_ms;  // The block time of the last one under the current login at the primary,
+                                              // or of a status after that login.
 };
 
 struct Context {

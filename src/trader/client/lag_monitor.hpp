@@ -15,8 +15,8 @@ class LagMonitor {
 
   // A verified result has the block time `time_ms`.
   void on_result(uint64_t time_ms, Instant now);
-  // The client's head has the block time `time_ms`, and `age` by its validator's word. Returns true if the chain must be
-  // well past that block, now and also a moment ago. The next result then sets the estimate of block time afresh.
+  // The client's head has the block time `time_ms`, and `age` by its validator's word. Returns true if the chain must
+  // be well past that block, now and also a moment ago. The next result then sets the estimate of block time afresh.
   bool detect_lag(uint64_t time_ms, Duration age, Instant now);
   // Whether a new status would soon decide a suspicion.
   bool is_confirming(Instant now) const;

@@ -220,7 +220,8 @@ TEST_F(HeartbeatTest, AValidatorThatReplaysTheChainSlowlyIsLeftWhateverItsStatus
       chain.loop.server_delays[ScriptedChain::get_port(0)] = chain.loop.get_now() - start_time;
       chain.deposits = {account};
       chain.loop.run_for(50ms);
-      ASSERT_LE(chain.get_height(), std::max(start_height, *victim.client->get_delivered_height(account)) + 70) << index;
+      ASSERT_LE(chain.get_height(), std::max(start_height, *victim.client->get_delivered_height(account)) + 70)
+          << index;
     }
     EXPECT_NE(victim.client->get_status().validator, 0) << index;
     chain.loop.server_delays.clear();
