@@ -42,6 +42,7 @@ at the time of writing. `make format` generates this index.
 - [Proving that an order was dropped](decisions/drop-proofs.md)
 - [Figures of releases 0.1.0 to 0.3.0](decisions/earlier-figures.md)
 - [Opening an envelope in under a microsecond](decisions/envelope.md)
+- [Epoch checkpoints](decisions/epoch-checkpoints.md)
 - [The exchange's speed](decisions/exchange-speed.md)
 - [Keeping the sequential part of execution small](decisions/execution-steps.md)
 - [Finality after direct promises](decisions/finality.md)
@@ -192,6 +193,7 @@ at the time of writing. `make format` generates this index.
 - [C56: misspelled fields and parameters were silently ignored](bugs/c56-unknown-fields-ignored.md)
 - [C57: the example maker's dead-man switch cancelled a stop-loss after the program had exited](bugs/c57-switch-cancels-stop.md)
 - [C58: the TypeScript SDK refused `undefined` fields, and accepted two ineffective requests](bugs/c58-undefined-and-ineffective-fields.md)
+- [C63: a validator that replayed the chain slowly could hide updates without bound](bugs/c63-lagging-validator-hides-updates.md)
 - [D1: a debited withdrawal had no proof](bugs/d1-unprovable-withdrawal.md)
 - [D2: history left with the old validator set](bugs/d2-history-lost-with-the-old-set.md)
 - [D3: the backfill gave up while the only holder was down](bugs/d3-backfill-gave-up.md)

@@ -22,6 +22,7 @@ struct CascadeWork {
 // Prices change in every block, so each account that a block values gets a new epoch or enters the review queue.
 std::vector<std::pair<uint64_t, bool>> list_valuations(const auto& state) {
   std::vector<std::pair<uint64_t, bool>> valuations;
+  valuations.reserve(state.accounts.get_count());
   for (AccountIndex index = 0; index < state.accounts.get_count(); ++index)
     valuations.emplace_back(state.accounts[index].valuation_epoch, state.accounts[index].is_in_review_queue);
   return valuations;

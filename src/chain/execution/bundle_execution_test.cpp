@@ -51,6 +51,7 @@ class BundleTest : public testing::Test {
   std::vector<ClientOrderId> list_open_ids() const {
     std::vector<ClientOrderId> ids;
     const AccountView view = chain.state.get_account_view(alice.get_account_id()).value();
+    ids.reserve(view.open_orders.size());
     for (const OpenOrderView& open : view.open_orders) ids.push_back(open.order.client_order_id);
     return ids;
   }

@@ -134,6 +134,7 @@ class LinkageTest : public testing::Test {
 
   std::vector<SentOrder> send_bundle(size_t trader, const std::vector<TradingAction>& trading_actions) {
     std::vector<Action> actions;
+    actions.reserve(trading_actions.size());
     for (const TradingAction& trading_action : trading_actions)
       actions.push_back({chain.get_expiry(), AccountAction{traders[trader].get_account_id(), trading_action}});
     const crypto::ProvenBundle proven =
@@ -141,6 +142,7 @@ class LinkageTest : public testing::Test {
     const crypto::Envelope envelope = sealers[trader].seal(proven);
     const size_t first_position = crypto::count_slots(chain.orders);
     std::vector<SentOrder> orders;
+    orders.reserve(actions.size());
     for (size_t index = 0; index < actions.size(); ++index) {
       orders.push_back({.trader = trader,
                         .position = first_position + index,
