@@ -11,7 +11,15 @@
  *
  * One validator at a time may have lost its disk or stay down. With UNLIMITED_FAULTS any number may, and only safety is checked.
  * With BYZANTINE, validator 0 signs anything, and answers that it has a record and knows no certificate.
- * The other names under "#if" each remove a rule.
+ * The other names under "#if" each remove a rule, and the search must then find this outcome:
+ *
+ *   STAKE_AT_ONCE                 halt     A newcomer has stake in its first epoch, as in protocol version 1
+ *   STAKE_AFTER_ONE_EPOCH         halt     It gets stake in its second epoch, present or not
+ *   REPORT_WITHOUT_RECORD         halt     It can be present without a safety record
+ *   EMPTY_DISK_IS_TRUSTED         amnesia  A validator without a record signs during a halt
+ *   NEWCOMER_IS_TRUSTED           amnesia  The same, for the newcomer alone
+ *   ANSWERS_WITHOUT_RECORD_COUNT  amnesia  Peers without a record count toward the quorum of answers
+ *   A_THIRD_OF_ANSWERS_SUFFICES   amnesia  Answers from over a third of stake end the inquiry
  */
 #define NEWCOMER 4
 #define LAST_SCHEDULED_EPOCH 3
