@@ -1,5 +1,5 @@
-// Checks what a trader was told against the account's verified updates and its statement. docs/audit.md lists the
-// promises by the names that are reported here.
+// Checks what a trader was told against the account's verified updates and its statement. docs/client-fault-test.md
+// lists the promises by the names that are reported here.
 //
 // A record has `actions` (action_log.js), the `updates` and `snapshots` that its SDK delivered, `chainUpdates` from
 // another client of the account, the observer's `statement`, and `blockTimesMs` by height.
