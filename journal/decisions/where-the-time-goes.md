@@ -105,3 +105,21 @@ proposal's trip, 28 the wait for batches and 37 the two rounds of votes. The dis
 
 **Wrong guesses.** We expected the leaders' lock and the 16-18 ms wait for lanes to be the largest terms. The wait for lanes after the parent's certificate was 4 ms,
 and nine tenths of a request's trip passed before the leader's kernel had it.
+# Where the time goes
+
+## Questions for the first run on separate hosts
+
+One machine cannot answer these: its 32 cores do not carry 21 validators at 150,000 orders/s, and its loopback has no link.
+
+1. At 150,000 orders/s, how much of a pre-confirmation's p99 is the client, the hosts' network, and the leader's own queues?
+2. In which phase of a block do the validators wait, and why is the last one last?
+3. What breaks first at 250,000 and at 400,000 orders/s?
+
+## With bundles
+
+Questions for the second run. The answers depend on the hosts' queues and stalls, which one machine lacks.
+
+1. Which batch does a voter get last: a slow lane's, a relay's or the leader's?
+2. Which of these shortens a round: avoiding slow relays, no relays, a longer or shorter wait before carrying, fewer witnesses, earlier fetches?
+3. Do a third leader, no hedge or another packet interval lower the pre-confirmation's p99?
+4. How long is the ingress lock held and awaited, and do fewer threads help?

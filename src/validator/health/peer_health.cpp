@@ -18,6 +18,10 @@ constexpr Duration connectivity_timeout = 1s;
 constexpr Duration non_member_lifetime = 5s;
 
 constexpr Duration distant_round_trip_margin = 40ms;
+constexpr Duration slow_round_trip_margin = 1ms;
+constexpr Duration max_sampled_queue_delay = 100ms;
+// About a second of probes.
+constexpr int mean_round_trip_sample_count = 10;
 constexpr Duration max_round_trip = 30s;
 constexpr Duration max_reported_network_delay = 500ms;
 constexpr uint64_t max_lag_blocks = 3;
@@ -100,6 +104,9 @@ std::optional<Duration> PeerHealthTable::on_probe(Instant now, ValidatorIndex se
   const Duration round_trip(to_microseconds(now) - *probe.echo_us);
   if (peer.round_trips.size() == peer.round_trips.capacity()) peer.round_trips.erase(peer.round_trips.begin());
   peer.round_trips.push_back(std::min(round_trip, max_round_trip));
+  // The cap lets a peer recover from one long stall within a few seconds.
+  const Duration sample = std::min(round_trip, quorum_round_trip_ + max_sampled_queue_delay);
+  peer.mean_round_trip += (sample - peer.mean_round_trip) / mean_round_trip_sample_count;
   return round_trip;
 }
 
@@ -163,7 +170,28 @@ Duration PeerHealthTable::compute_reported_network_delay() const {
   });
 }
 
+void PeerHealthTable::update_slow_peers() {
+  std::vector<std::pair<Duration, Stake>> means;
+  Stake total;
+  for (const auto& [index, peer] : peers_) {
+    if (peer.health.is_silent || peer.round_trips.empty()) continue;
+    means.emplace_back(peer.mean_round_trip, peer.stake);
+    total += peer.stake;
+  }
+  std::ranges::sort(means);
+  Duration median{};
+  Stake quicker;
+  for (const auto& [mean, stake] : means) {
+    median = mean;
+    quicker += stake;
+    if (quicker.value > total.value / 2) break;
+  }
+  for (auto& [index, peer] : peers_)
+    peer.health.is_slow = peer.mean_round_trip > median * 5 / 4 + slow_round_trip_margin;
+}
+
 void PeerHealthTable::update_quorum_round_trip() {
+  update_slow_peers();
   std::vector<std::pair<Duration, Stake>> samples;
   if (own_index_) samples.emplace_back(Duration(), own_stake_);
   for (const auto& [index, peer] : peers_) {

@@ -39,6 +39,7 @@ struct PeerHealth {
   bool is_lagging = false;      // its newest final block is several behind
   bool is_catching_up = false;  // it may have the newest block, but its execution is too far behind to vote
   bool is_distant = false;      // its round trip is far above the quorum's
+  bool is_slow = false;         // its mean round trip, which includes stalls, is above the median by stake
   HealthReport report{.verification_backlog_ms = 0};
 
   // Whether work that a block waits for should go to another validator.
@@ -77,6 +78,7 @@ class PeerHealthTable {
 
   // Renews every row. `watched_peers` send heartbeats often, so a shorter timeout makes them silent.
   void update(Instant now, std::span<const ValidatorIndex> watched_peers);
+  // Also renews PeerHealth::is_slow.
   void update_quorum_round_trip();
 
   // This validator's own row holds its report and no impairment. An unknown validator is silent.
@@ -114,11 +116,13 @@ class PeerHealthTable {
     std::optional<Instant> overdue_since;
     std::optional<Duration> probe_clock_offset;  // its latest probe's sent_us minus the arrival time
     boost::container::static_vector<Duration, 4> round_trips;
+    Duration mean_round_trip{};
 
     Duration get_round_trip() const { return round_trips.empty() ? Duration() : std::ranges::min(round_trips); }
   };
 
   void update_silence(Instant now, Peer& peer, bool is_watched);
+  void update_slow_peers();
 
   Instant started_at_;
   AdaptiveTimeout watched_silence_timeout_;

@@ -42,6 +42,31 @@ TEST_F(PeerHealthTest, KeepsEachCauseApart) {
   EXPECT_THAT(table.get_own_report().impaired_peers, testing::ElementsAre(3, 4, 5, 6));
 }
 
+TEST_F(PeerHealthTest, PeerThatOftenStallsIsSlowButNotImpairedUntilItRecovers) {
+  const auto probe_peers = [&](Duration stall) {
+    for (int round = 0; round < 40; ++round) {
+      now += 1s;
+      for (ValidatorIndex peer = 1; peer < 7; ++peer) hear(peer, peer == 6 && round % 3 == 0 ? stall : 3ms);
+      table.update_quorum_round_trip();
+      table.update(now, {});
+    }
+  };
+  probe_peers(30ms);
+  for (ValidatorIndex peer = 0; peer < 7; ++peer) EXPECT_EQ(table.get_health(peer).is_slow, peer == 6);
+  EXPECT_FALSE(table.is_impaired(6));
+  probe_peers(3ms);
+  EXPECT_FALSE(table.get_health(6).is_slow);
+}
+
+TEST_F(PeerHealthTest, AThirdOfStakeCannotMakeEqualPeersSlow) {
+  for (int round = 0; round < 40; ++round) {
+    now += 1s;
+    for (ValidatorIndex peer = 1; peer < 7; ++peer) hear(peer, peer <= 2 ? 0ms : 20ms);
+    table.update_quorum_round_trip();
+  }
+  for (ValidatorIndex peer = 1; peer < 7; ++peer) EXPECT_FALSE(table.get_health(peer).is_slow);
+}
+
 TEST_F(PeerHealthTest, AThirdOfStakeCannotRaiseTheReportedNetworkDelay) {
   for (const ValidatorIndex peer : {1, 2}) table.on_report(peer, {.network_delay_ms = 60'000}, {}, {});
   EXPECT_EQ(table.compute_reported_network_delay(), 0ms);

@@ -33,6 +33,7 @@ struct LeaderView {
   std::vector<ValidatorIndex> upcoming_leaders;  // the next two that are live and yet to propose
   std::vector<ValidatorIndex> suspected;         // ascending
   std::vector<ValidatorIndex> silent;            // ascending
+  std::vector<ValidatorIndex> slow;              // ascending
   bool operator==(const LeaderView&) const = default;
 };
 
@@ -62,6 +63,8 @@ struct Context {
   bool is_upcoming_leader(ValidatorIndex index) const { return std::ranges::count(view.upcoming_leaders, index) > 0; }
   bool is_suspected(ValidatorIndex index) const { return std::ranges::binary_search(view.suspected, index); }
   bool is_silent(ValidatorIndex index) const { return std::ranges::binary_search(view.silent, index); }
+
+  bool is_slow(ValidatorIndex index) const { return std::ranges::binary_search(view.slow, index); }
 
   void send(ValidatorIndex recipient, Message message) {
     commands.emplace_back(SendMessage{{recipient}, std::move(message)});

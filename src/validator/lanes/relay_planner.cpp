@@ -66,7 +66,7 @@ std::optional<ValidatorIndex> RelayPlanner::choose_relay(size_t byte_count) {
 
 std::optional<ValidatorIndex> RelayPlanner::assign_relay(size_t byte_count) {
   std::optional<ValidatorIndex> relay;
-  std::pair<bool, double> lowest_cost;
+  std::tuple<bool, bool, double> lowest_cost;
   for (const protocol::ValidatorInfo& validator : context_.committee->get_validators()) {
     const ValidatorIndex index = validator.index;
     const Lane& lane = lanes_[index];
@@ -76,12 +76,13 @@ std::optional<ValidatorIndex> RelayPlanner::assign_relay(size_t byte_count) {
         context_.is_upcoming_leader(index)) {
       continue;
     }
-    const std::pair cost{has_failed(index), lane.relay_cost + byte_count / spare_rate};
+    // Every vote waits for the block's slowest relay, and clients leave a slow validator, so its lane has spare rate.
+    const std::tuple cost{has_failed(index), context_.is_slow(index), lane.relay_cost + byte_count / spare_rate};
     if (relay && cost >= lowest_cost) continue;
     relay = index;
     lowest_cost = cost;
   }
-  if (relay) lanes_[*relay].relay_cost = lowest_cost.second;
+  if (relay) lanes_[*relay].relay_cost = std::get<double>(lowest_cost);
   return relay;
 }
 

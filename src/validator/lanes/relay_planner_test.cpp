@@ -93,6 +93,14 @@ TEST_F(RelayPlannerTest, SkipsLeadersSuspectedValidatorsAndBusyLanes) {
   EXPECT_THAT(count_relayed_batches(300), ElementsAre(Key(9), Key(10), Key(11)));
 }
 
+TEST_F(RelayPlannerTest, UsesASlowValidatorOnlyIfEveryOtherRelayHasFailed) {
+  context.view.slow = {3, 4, 5, 6, 7, 8, 9};
+  measure_rates({{0, 100'000}});
+  EXPECT_THAT(count_relayed_batches(300), ElementsAre(Key(10), Key(11)));
+  for (const ValidatorIndex relay : {10, 11}) planner.on_relay_failed(relay);
+  EXPECT_THAT(count_relayed_batches(300), ElementsAre(Key(3), Key(4), Key(5), Key(6), Key(7), Key(8), Key(9)));
+}
+
 TEST_F(RelayPlannerTest, SpreadsBatchesInProportionToSpareRate) {
   measure_rates({{0, 115'000}, {3, 5000}});  // the mean is 10,000, so lane 3 has half the spare rate of lane 4
   const auto counts = count_relayed_batches(850);

@@ -118,7 +118,9 @@ void LaneService::update_leader_view(const consensus::Consensus& consensus) {
   for (const protocol::ValidatorInfo& validator : consensus.get_committee()->get_validators()) {
     if (validator.index != identity_.index && context_.peers.is_impaired(validator.index))
       view.suspected.push_back(validator.index);
-    if (context_.peers.get_health(validator.index).is_silent) view.silent.push_back(validator.index);
+    const health::PeerHealth& health = context_.peers.get_health(validator.index);
+    if (health.is_silent) view.silent.push_back(validator.index);
+    if (health.is_slow) view.slow.push_back(validator.index);
   }
   lanes_.set_leader_view(std::move(view));
   drain_.request();
