@@ -30,6 +30,8 @@ class Loop : public TaskRunner {
   virtual size_t get_shard_index() const { return 0; }
   // Runs `task` now. On a ShardedLoop, any other task or callback may run meanwhile.
   virtual void run_unlocked(const Task& task) { task(); }
+  // On a ShardedLoop, runs a waiting task or callback of another thread, if there is one. A long task calls it often.
+  virtual void yield_lock() {}
 };
 
 // Loops and pools start at once and live as long as the runtime.

@@ -1,6 +1,6 @@
 #include "net/sharded_loop.hpp"
 
-#include <atomic>
+#include <thread>
 #include <utility>
 
 namespace tuvalo::net {
@@ -24,9 +24,17 @@ void lock_after_spinning(std::mutex& mutex) {
 
 }  // namespace
 
+void ShardedLoop::acquire_lock() {
+  if (mutex_.try_lock()) return;
+  ++waiter_count_;
+  lock_after_spinning(mutex_);
+  --waiter_count_;
+  ++finished_wait_count_;
+}
+
 template <class Function>
 void ShardedLoop::run_locked(size_t shard_index, const Function& function) {
-  lock_after_spinning(mutex_);
+  acquire_lock();
   const std::lock_guard lock(mutex_, std::adopt_lock);
   lock_holder = {this, shard_index};
   function();
@@ -122,7 +130,15 @@ void ShardedLoop::run_unlocked(const Task& task) {
   if (lock_holder.loop != this) return task();
   mutex_.unlock();
   task();
-  lock_after_spinning(mutex_);
+  acquire_lock();
+}
+
+// The mutex is not fair, so this thread would take it again before a waiter has woken.
+void ShardedLoop::yield_lock() {
+  if (waiter_count_ == 0) return;
+  run_unlocked([this, count = finished_wait_count_.load()] {
+    while (finished_wait_count_ == count && waiter_count_ > 0) std::this_thread::yield();
+  });
 }
 
 bool ShardedLoop::can_operate_now(size_t shard_index) const {

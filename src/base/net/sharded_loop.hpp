@@ -5,6 +5,7 @@
 // order only among those that one thread posts.
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <mutex>
 
@@ -23,6 +24,7 @@ class ShardedLoop final : public Loop, private Network {
   Network& get_network() override { return *this; }
   size_t get_shard_index() const override;
   void run_unlocked(const Task& task) override;
+  void yield_lock() override;
 
  private:
   class ShardedConnection;
@@ -35,6 +37,7 @@ class ShardedLoop final : public Loop, private Network {
   void connect(ConnectOptions options, ConnectHandler on_connect) override;
   void adopt(ConnectionPtr connection, AcceptHandler on_adopted) override;
 
+  void acquire_lock();
   template <class Function>
   void run_locked(size_t shard_index, const Function& function);
   bool can_operate_now(size_t shard_index) const;
@@ -42,6 +45,8 @@ class ShardedLoop final : public Loop, private Network {
   void run_operation(size_t shard_index, Task operation);
 
   std::mutex mutex_;
+  std::atomic<uint32_t> waiter_count_ = 0;
+  std::atomic<uint32_t> finished_wait_count_ = 0;
   std::deque<Shard> shards_;
   size_t accepted_count_ = 0;  // used on the first loop
 };

@@ -75,6 +75,29 @@ TEST_F(ShardedLoopTest, EveryConnectionGetsTheFramesOfAllShardsInOneOrderBeforeI
   EXPECT_THAT(shard_indexes, testing::ElementsAre(1, 2, 3));
 }
 
+TEST_F(ShardedLoopTest, TaskThatYieldsTheLockLetsOtherShardsHandleFramesBeforeTheNextTaskOfItsOwn) {
+  std::promise<size_t> frame_count_after_task;
+  size_t frame_count = 0;
+  std::latch connected(client_count);
+  listen([&](ByteView /*frame*/) { ++frame_count; });
+  connect_clients([&](uint8_t /*index*/, Connection& client) {
+    client.start({[](ByteView) {}, [](const CloseCause&) {}});
+    client.send(Bytes{0});
+    connected.count_down();
+  });
+  connected.wait();
+  const std::function<void()> start_long_task = [&] {
+    if (frame_count < client_count) return loop.post_after(1ms, start_long_task);
+    loop.post([&] { frame_count_after_task.set_value(frame_count); });
+    client_loop.post([this] { std::ranges::for_each(clients, [](const auto& client) { client->send(Bytes{1}); }); });
+    const auto deadline = std::chrono::steady_clock::now() + 30s;
+    while (frame_count < size_t{2} * client_count && std::chrono::steady_clock::now() < deadline) loop.yield_lock();
+  };
+  loop.post(start_long_task);
+  EXPECT_EQ(frame_count_after_task.get_future().get(), 2 * client_count);
+  runtime.stop();
+}
+
 TEST_F(ShardedLoopTest, RunsUnlockedTasksOfAllShardsAtOnce) {
   std::latch entered(client_count);
   std::promise<void> finished;
