@@ -93,6 +93,17 @@ void Server::set_grant(const flow::Grant& grant, protocol::Height ordered_height
   forwarder_.set_hedging(!grant.bottleneck && !grant.is_network_busy);
 }
 
+void Server::charge_block(protocol::Height height, std::span<const execution::AccountActivity> activities) {
+  // An account costs about a microsecond of cache misses, and a promise may be waiting for the lock.
+  constexpr size_t step_account_count = 16;
+  do {
+    const size_t count = std::min(activities.size(), step_account_count);
+    credits_.charge_block(get_now(), height, activities.first(count));
+    activities = activities.subspan(count);
+    environment_.loop.yield_lock();
+  } while (!activities.empty());
+}
+
 void Server::set_status(const ChainStatus& status) {
   status_ = status;
   status_time_ = get_now();
@@ -174,7 +185,7 @@ Server::Handled Server::handle(Session& session, const protocol::Hello& hello) {
                                                                       status_.finalized_height, make_status().age_ms));
   }
   session.has_hello = true;
-  session.is_subscribed = hello.is_subscribed;
+  sessions_.set_subscribed(session, hello.is_subscribed);
   session.known_epoch = hello.known_epoch.value_or(protocol::Epoch());
   return handle(session, protocol::StatusRequest{});
 }

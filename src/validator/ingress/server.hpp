@@ -41,9 +41,7 @@ class Server final : public Ingress, public std::enable_shared_from_this<Server>
   void load_collateral(protocol::Height height, std::span<const execution::AccountActivity> accounts) override {
     credits_.load_collateral(height, accounts);
   }
-  void charge_block(protocol::Height height, std::span<const execution::AccountActivity> activities) override {
-    credits_.charge_block(get_now(), height, activities);
-  }
+  void charge_block(protocol::Height height, std::span<const execution::AccountActivity> activities) override;
   void load_stream_gaps(protocol::Height height, std::span<const execution::StreamGap> gaps) override;
   void add_stream_gaps(protocol::Height height, std::span<const execution::StreamGap> gaps) override;
   void set_possible_gaps(protocol::Height height, promises::GapTablePtr gaps) override;

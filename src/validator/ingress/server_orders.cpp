@@ -176,7 +176,7 @@ void Server::queue_updates(const execution::BlockResultPtr& result) {
 }
 
 void Server::queue_push(const protocol::AccountId& account, uint32_t index, std::vector<uint32_t> Session::* indexes) {
-  const AccountEntry* entry = sessions_.find_account(account);
+  const AccountEntry* entry = sessions_.find_subscribed_account(account);
   if (entry == nullptr) return;
   for (Session* session : entry->sessions) {
     if (!session->is_subscribed) continue;

@@ -97,7 +97,7 @@ void Server::close_direct_path(Session& session, Instant now) {
 }
 
 Server::Handled Server::handle(Session& session, const protocol::Subscribe& request) {
-  session.is_subscribed = request.has_updates;
+  sessions_.set_subscribed(session, request.has_updates);
   if (request.has_leader_schedule) {
     schedule_subscribers_.insert(session.id);
     push_schedule(session);

@@ -30,6 +30,7 @@ std::vector<SessionId> Sessions::get_ids() const {
 void Sessions::log_in(Session& session, const protocol::AccountId& account, const protocol::PublicKey& key,
                       uint64_t expiry_time_ms) {
   AccountEntry& entry = accounts_[account];
+  if (session.was_ever_subscribed) subscribed_accounts_.emplace(account, &entry);
   remove_holdings(session);
   ActiveLogin& login = session.logins[account];
   add_holdings(session);
@@ -114,6 +115,18 @@ const AccountEntry* Sessions::find_account(const protocol::AccountId& account) c
   return found != accounts_.end() ? &found->second : nullptr;
 }
 
+// Only a session's first subscription visits its logins, so repeating the request costs no more.
+void Sessions::set_subscribed(Session& session, bool is_subscribed) {
+  session.is_subscribed = is_subscribed;
+  if (!is_subscribed || std::exchange(session.was_ever_subscribed, true)) return;
+  for (const auto& [account, login] : session.logins) subscribed_accounts_.emplace(account, login.account);
+}
+
+const AccountEntry* Sessions::find_subscribed_account(const protocol::AccountId& account) const {
+  const auto found = subscribed_accounts_.find(account);
+  return found != subscribed_accounts_.end() ? found->second : nullptr;
+}
+
 std::vector<LoginId> Sessions::find_expired_logins(uint64_t time_ms) const {
   std::vector<LoginId> expired;
   for (const auto& [expiry_time_ms, login] : expiries_) {
@@ -127,7 +140,10 @@ void Sessions::detach(const Session& session, const protocol::AccountId& account
   expiries_.erase({login.expiry_time_ms, {session.id, account}});
   AccountEntry& entry = *login.account;
   entry.sessions.erase(std::ranges::find(entry.sessions, &session));
-  if (entry.sessions.empty()) accounts_.erase(account);
+  if (entry.sessions.empty()) {
+    subscribed_accounts_.erase(account);
+    accounts_.erase(account);
+  }
   --login_count_;
 }
 

@@ -34,6 +34,7 @@ struct Session {
 
   bool has_hello = false;
   bool is_subscribed = false;
+  bool was_ever_subscribed = false;
   std::optional<protocol::PublicKey> validator_key;  // Set if another ingress has logged in with its consensus key.
   protocol::Epoch known_epoch;                       // The trader holds the proofs up to it.
   protocol::Epoch announced_epoch;                   // The last one sent in a Status.
@@ -73,6 +74,10 @@ class Sessions {
               uint64_t expiry_time_ms);
   void log_out(Session& session, const protocol::AccountId& account);
   const AccountEntry* find_account(const protocol::AccountId& account) const;
+  void set_subscribed(Session& session, bool is_subscribed);
+  // As find_account(), but may be null if no session of the account is subscribed. Direct clients log in to every
+  // validator and subscribe at one, so this searches a much smaller table.
+  const AccountEntry* find_subscribed_account(const protocol::AccountId& account) const;
   // The logins whose key expires before `time_ms`.
   std::vector<LoginId> find_expired_logins(uint64_t time_ms) const;
 
@@ -104,6 +109,7 @@ class Sessions {
   // Both are node-based, because sessions and accounts point at each other.
   std::unordered_map<SessionId, Session> sessions_;
   std::unordered_map<protocol::AccountId, AccountEntry, FixedBytesHash> accounts_;
+  boost::unordered_flat_map<protocol::AccountId, const AccountEntry*, FixedBytesHash> subscribed_accounts_;
   std::set<std::pair<uint64_t, LoginId>> expiries_;  // Of trade-only keys.
   boost::unordered_flat_map<protocol::AccountId, Owner, FixedBytesHash> owners_;
   Ranking owner_session_counts_;
