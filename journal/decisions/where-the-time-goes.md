@@ -123,3 +123,5 @@ Questions for the second run. The answers depend on the hosts' queues and stalls
 2. Which of these shortens a round: avoiding slow relays, no relays, a longer or shorter wait before carrying, fewer witnesses, earlier fetches?
 3. Do a third leader, no hedge or another packet interval lower the pre-confirmation's p99?
 4. How long is the ingress lock held and awaited, and do fewer threads help?
+
+Questions for the third run: do fewer batches, skipping starved leaders or a shorter hold of the ingress lock help, at 150,000 and at 300,000 orders/s?
