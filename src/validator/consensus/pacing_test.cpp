@@ -340,6 +340,23 @@ TEST(LeaderFailure, DistantMinorityCostsNothing) {
   EXPECT_GE(swarm.get_height(6) + 4, swarm.get_height(0));
 }
 
+TEST(LeaderFailure, StarvedValidatorLosesItsTurnsUntilItRecovers) {
+  Swarm swarm(make_options(7));
+  Duration delay = 12ms;
+  swarm.filter = [&](size_t from, size_t to, const Message&) { return from == 6 || to == 6 ? delay : 0ms; };
+  const auto is_upcoming_leader = [&] {
+    return std::ranges::count(swarm.nodes[0].consensus->get_upcoming_leaders(7), 6, &LeaderSlot::leader) > 0;
+  };
+  swarm.start_and_settle();
+  measure_blocks(swarm, 0, 2s);
+  EXPECT_LE(measure_blocks(swarm, 0, 3s).max_gap_ms, 58);
+  EXPECT_FALSE(swarm.nodes[0].peers->get_health(6).is_impaired());
+  EXPECT_FALSE(is_upcoming_leader());
+  delay = 0ms;
+  measure_blocks(swarm, 0, 4s);
+  EXPECT_TRUE(is_upcoming_leader());
+}
+
 TEST(LeaderFailure, LeaderThatIsNotReadyIsSkipped) {
   Swarm swarm(make_options(4));
   swarm.start_and_settle();

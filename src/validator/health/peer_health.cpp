@@ -18,7 +18,9 @@ constexpr Duration connectivity_timeout = 1s;
 constexpr Duration non_member_lifetime = 5s;
 
 constexpr Duration distant_round_trip_margin = 40ms;
+// See journal/decisions/slow-hosts.md for both.
 constexpr Duration slow_round_trip_margin = 1ms;
+constexpr Duration starved_round_trip_margin = 6ms;
 constexpr Duration max_sampled_queue_delay = 100ms;
 // About a second of probes.
 constexpr int mean_round_trip_sample_count = 10;
@@ -179,15 +181,23 @@ void PeerHealthTable::update_slow_peers() {
     total += peer.stake;
   }
   std::ranges::sort(means);
-  Duration median{};
-  Stake quicker;
-  for (const auto& [mean, stake] : means) {
-    median = mean;
-    quicker += stake;
-    if (quicker.value > total.value / 2) break;
+  const auto find_quantile = [&](int64_t numerator, int64_t denominator) {
+    Stake quicker;
+    for (const auto& [mean, stake] : means) {
+      quicker += stake;
+      if (quicker.value > total.value / denominator * numerator) return mean;
+    }
+    return max_round_trip;
+  };
+  const Duration median = find_quantile(1, 2);
+  const Duration upper_tercile = find_quantile(2, 3);
+  for (auto& [index, peer] : peers_) {
+    PeerHealth& health = peer.health;
+    health.is_slow = peer.mean_round_trip > median * 5 / 4 + slow_round_trip_margin;
+    // Half the excess keeps a peer starved, because its turns are skipped only while a quorum agrees.
+    const Duration max_excess = (upper_tercile / 2 + starved_round_trip_margin) / (health.is_starved ? 2 : 1);
+    health.is_starved = peer.mean_round_trip > upper_tercile + max_excess;
   }
-  for (auto& [index, peer] : peers_)
-    peer.health.is_slow = peer.mean_round_trip > median * 5 / 4 + slow_round_trip_margin;
 }
 
 void PeerHealthTable::update_quorum_round_trip() {

@@ -40,6 +40,7 @@ struct PeerHealth {
   bool is_catching_up = false;  // it may have the newest block, but its execution is too far behind to vote
   bool is_distant = false;      // its round trip is far above the quorum's
   bool is_slow = false;         // its mean round trip, which includes stalls, is above the median by stake
+  bool is_starved = false;      // that mean is far above those of two thirds of stake
   HealthReport report{.verification_backlog_ms = 0};
 
   // Whether work that a block waits for should go to another validator.
@@ -78,7 +79,7 @@ class PeerHealthTable {
 
   // Renews every row. `watched_peers` send heartbeats often, so a shorter timeout makes them silent.
   void update(Instant now, std::span<const ValidatorIndex> watched_peers);
-  // Also renews PeerHealth::is_slow.
+  // Also renews PeerHealth::is_slow and PeerHealth::is_starved.
   void update_quorum_round_trip();
 
   // This validator's own row holds its report and no impairment. An unknown validator is silent.

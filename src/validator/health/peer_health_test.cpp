@@ -58,6 +58,22 @@ TEST_F(PeerHealthTest, PeerThatOftenStallsIsSlowButNotImpairedUntilItRecovers) {
   EXPECT_FALSE(table.get_health(6).is_slow);
 }
 
+TEST_F(PeerHealthTest, OnlyPeersOutsideTheQuickestTwoThirdsAreStarved) {
+  const auto count_starved_peers = [&](ValidatorIndex far_count, Duration far_round_trip) {
+    for (int round = 0; round < 60; ++round) {
+      now += 1s;
+      for (ValidatorIndex peer = 1; peer < 7; ++peer) hear(peer, peer <= far_count ? far_round_trip : 2ms);
+      table.update_quorum_round_trip();
+    }
+    return std::ranges::count_if(table.list_peers(), [&](auto peer) { return table.get_health(peer).is_starved; });
+  };
+  EXPECT_EQ(count_starved_peers(1, 7ms), 0);
+  EXPECT_EQ(count_starved_peers(1, 30ms), 1);
+  EXPECT_EQ(count_starved_peers(1, 7ms), 1);
+  EXPECT_EQ(count_starved_peers(1, 3ms), 0);
+  EXPECT_EQ(count_starved_peers(3, 30ms), 0);
+}
+
 TEST_F(PeerHealthTest, AThirdOfStakeCannotMakeEqualPeersSlow) {
   for (int round = 0; round < 40; ++round) {
     now += 1s;
