@@ -6,12 +6,14 @@
 
 namespace tuvalo::ingress {
 
-// One relay forwards a whole batch to every peer, so a larger one would stall that relay in a burst.
-constexpr size_t full_order_count = 256;
-static_assert(full_order_count + crypto::max_bundle_slot_count <= protocol::max_batch_order_count);
+// One relay forwards a whole batch to every peer, so a larger one would stall that relay in a burst. A bundle
+// takes about as many bytes between validators as an order does, so this counts both.
+constexpr size_t full_item_count = 512;
+static_assert(full_item_count + crypto::max_bundle_slot_count <= protocol::max_batch_order_count);
 constexpr size_t max_batch_count_without_verdict = 2048;
-// A batch covers two thirds of the time to the cutoff, so at most four batch intervals.
-constexpr int max_lookahead_interval_count = 6;
+constexpr int max_batch_interval_count = 4;
+// A batch covers two thirds of the time to the cutoff.
+constexpr int max_lookahead_interval_count = max_batch_interval_count * 3 / 2;
 
 const SealedBatch::Bundle* SealedBatch::find_bundle(size_t index) const {
   const auto found = std::ranges::upper_bound(bundles_, index, {}, &Bundle::end_index);
@@ -30,13 +32,15 @@ void Batcher::add(const crypto::PlainBundlePtr& plain, SessionId session) {
   open_senders_.push_back({plain->fingerprint.commitment, session, open_order_count_});
 }
 
-bool Batcher::is_full() const { return open_order_count_ >= full_order_count; }
+bool Batcher::is_full() const { return open_order_count_ + open_bundles_.size() >= full_item_count; }
 
 std::optional<Instant> Batcher::get_deadline() const {
   if (open_bundles_.empty()) return std::nullopt;
   Instant deadline = cutoff_time_;
   if (cutoff_time_ <= seal_time_) {
-    deadline = seal_time_ + batch_interval_;
+    // The leader waits only briefly after the cutoff, and the next one is unknown until its proposal arrives.
+    const Duration overdue = cutoff_time_ == Instant::min() ? 0us : seal_time_ - cutoff_time_;
+    deadline = seal_time_ + std::clamp(overdue, batch_interval_, max_batch_interval_count * batch_interval_);
   } else if (cutoff_time_ > seal_time_ + 2 * batch_interval_) {
     const Instant horizon = std::min(cutoff_time_, seal_time_ + max_lookahead_interval_count * batch_interval_);
     deadline = seal_time_ + (horizon - seal_time_) * 2 / 3;
