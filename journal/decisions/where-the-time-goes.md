@@ -125,3 +125,5 @@ Questions for the second run. The answers depend on the hosts' queues and stalls
 4. How long is the ingress lock held and awaited, and do fewer threads help?
 
 Questions for the third run: do fewer batches, skipping starved leaders or a shorter hold of the ingress lock help, at 150,000 and at 300,000 orders/s?
+
+Questions for the fourth run: how do release 0.5.0, the probe and the new build compare in turn, also with single orders, a cascade, 400,000 orders/s and killed leaders? Does the audit pass?
