@@ -240,6 +240,14 @@ bool PeerHealthTable::is_impaired(ValidatorIndex validator) const {
   return committee_->is_reached(Threshold::quorum, stake);
 }
 
+bool PeerHealthTable::is_behind_quorum() const {
+  Stake stake;
+  for (const auto& [index, peer] : peers_) {
+    if (peer.health.report.executed_height > own_.report.executed_height + max_lag_blocks) stake += peer.stake;
+  }
+  return committee_ && committee_->is_reached(Threshold::quorum, stake);
+}
+
 bool PeerHealthTable::is_down(Instant now, ValidatorIndex peer) const {
   const auto found = peers_.find(peer);
   return found != peers_.end() && now - found->second.last_heard_at >= connectivity_timeout;

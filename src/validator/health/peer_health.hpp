@@ -89,6 +89,9 @@ class PeerHealthTable {
   std::vector<ValidatorIndex> list_peers() const;
   // For this validator itself, whether a quorum reports it so.
   bool is_impaired(ValidatorIndex validator) const;
+  // Whether peers with a quorum of stake claim to have executed several blocks more than this validator. If all
+  // validators are overloaded, it is true on less than a third of stake.
+  bool is_behind_quorum() const;
   // Whether `peer` has not been heard in the last second.
   bool is_down(Instant now, ValidatorIndex peer) const;
   // Of this validator and of the peers that it has heard in the last second.

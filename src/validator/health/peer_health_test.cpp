@@ -90,6 +90,15 @@ TEST_F(PeerHealthTest, AThirdOfStakeCannotRaiseTheReportedNetworkDelay) {
   EXPECT_EQ(table.compute_reported_network_delay(), 80ms);
 }
 
+TEST_F(PeerHealthTest, IsBehindOnlyOnceAQuorumHasExecutedFourBlocksMore) {
+  table.set_own_executed_height(Height(100));
+  for (const ValidatorIndex peer : {1, 2, 3, 4}) hear(peer, 1ms, 200, 200);
+  hear(5, 1ms, 200, 103);
+  EXPECT_FALSE(table.is_behind_quorum());
+  hear(5, 1ms, 200, 104);
+  EXPECT_TRUE(table.is_behind_quorum());
+}
+
 TEST_F(PeerHealthTest, ConnectivityFollowsTheStakeHeardInTheLastSecond) {
   EXPECT_EQ(table.get_connectivity(now), Connectivity::cut_off);
   for (const ValidatorIndex peer : {1, 2}) hear(peer);

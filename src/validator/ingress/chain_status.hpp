@@ -14,6 +14,7 @@ struct ChainStatus {
   protocol::ChainState state = protocol::ChainState::catching_up;
   protocol::Height finalized_height;
   Duration age{};
+  bool is_behind_quorum = false;  // This validator's execution trails that of a quorum by several blocks.
 };
 
 struct ExpiryWindow {

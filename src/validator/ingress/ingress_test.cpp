@@ -350,6 +350,19 @@ TEST_F(IngressTest, RefusesCancelsAndReduceOnlyOrdersLast) {
   EXPECT_EQ(validator.ingress->get_statistics().admitted_count, 2);
 }
 
+TEST_F(IngressTest, ValidatorBehindAQuorumDisconnectsOnlyTheDirectClientsThatItIsTheIngressOf) {
+  RawTrader light_trader(chain, 1);
+  RawTrader leader_link(chain, 2);
+  for (RawTrader* sender : {&trader, &light_trader, &leader_link}) sender->log_in();
+  trader.send(Subscribe{true, true});
+  leader_link.send(Subscribe{false, false});
+  EXPECT_EQ(trader.get_disconnect_reason(), "none");
+  validator.ingress->set_status({protocol::ChainState::live, chain.get_height(), 0ms, true});
+  EXPECT_EQ(trader.get_disconnect_reason(), "catching_up");
+  EXPECT_EQ(light_trader.get_disconnect_reason(), "none");
+  EXPECT_EQ(leader_link.get_disconnect_reason(), "none");
+}
+
 TEST_F(IngressTest, UnderPressureOnlyAnAccountAboveItsShareLosesTheDirectPath) {
   RawTrader other(chain, 1);
   for (RawTrader* sender : {&trader, &other}) {

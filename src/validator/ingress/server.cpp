@@ -109,6 +109,7 @@ void Server::set_status(const ChainStatus& status) {
   status_time_ = get_now();
   expiry_window_.is_stalled = status.state == protocol::ChainState::stalled;
   if (status.state == protocol::ChainState::catching_up) disconnect_all("the validator fell behind the chain");
+  if (status.is_behind_quorum) disconnect_direct_clients();
 }
 
 void Server::accept(net::ConnectionPtr connection) {
@@ -245,6 +246,15 @@ void Server::disconnect_all(const std::string& detail) {
   for (const SessionId id : sessions_.get_ids()) {
     Session& session = *sessions_.find(id);
     if (session.has_hello) disconnect(session, {DisconnectReason::catching_up, detail});
+  }
+}
+
+// They are connected to every validator, so they move at once. Staying would delay their outcomes, and soon this
+// validator would refuse their orders (journal/decisions/slow-hosts.md).
+void Server::disconnect_direct_clients() {
+  for (const SessionId id : std::exchange(schedule_subscribers_, {})) {
+    if (Session* session = sessions_.find(id))
+      disconnect(*session, {DisconnectReason::catching_up, "the validator's execution is behind that of a quorum"});
   }
 }
 

@@ -92,6 +92,7 @@ class Server final : public Ingress, public std::enable_shared_from_this<Server>
   void send(Session& session, const protocol::ValidatorMessage& message);
   void disconnect(Session& session, protocol::Disconnect cause);
   void disconnect_all(const std::string& detail);
+  void disconnect_direct_clients();
   void close_idle_and_slow_sessions();
   void close_slow_sessions();
   void update_owner(Session& session, const protocol::AccountId& account);

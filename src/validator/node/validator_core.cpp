@@ -76,13 +76,16 @@ void ValidatorCore::on_tick(Instant due_time) {
   flow_->on_tick(now, *committee_);
   keys_->on_tick(now);
   const ingress::ChainStatus previous = get_chain_status();
+  is_behind_quorum_ = peers_.is_behind_quorum();
   update_status();
   if (const bool lacks_history = status_.history.missing_block_count > 0;
       std::exchange(lacks_history_, lacks_history) != lacks_history) {
     update_peers();
   }
-  if (status_.state != previous.state || status_.finalized_height != previous.finalized_height)
+  if (status_.state != previous.state || status_.finalized_height != previous.finalized_height ||
+      is_behind_quorum_ != previous.is_behind_quorum) {
     ingress_->post([status = get_chain_status()](ingress::Ingress& ingress) { ingress.set_status(status); });
+  }
   // A report makes this validator present, which gives a newcomer its voting stake.
   if (is_following_chain() && consensus_->get_consensus().has_synced_record())
     feeds_->on_tick(now, get_chain_time_ms());

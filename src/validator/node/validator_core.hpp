@@ -98,7 +98,7 @@ class ValidatorCore final : public Validator, private ledger::Host {
   void update_status();
   // Whether blocks would carry its reports and attestations. In a halt they would only fill its lane.
   bool is_following_chain() const;
-  ingress::ChainStatus get_chain_status() const { return {status_.state, status_.finalized_height, status_.age}; }
+  ingress::ChainStatus get_chain_status() const { return {status_.state, status_.finalized_height, status_.age, is_behind_quorum_}; }
   void save_finality_time(Instant time);
   api::BlockAge compute_certified_block_age(const ledger::LedgerStatus& ledger);
   uint64_t get_chain_time_ms() { return consensus_->get_consensus().get_chain_time_ms(clock_.get_now()); }
@@ -152,6 +152,7 @@ class ValidatorCore final : public Validator, private ledger::Host {
   FormerMembers former_members_;
   bool is_former_member_ = false;  // or not yet a member
   bool lacks_history_ = false;
+  bool is_behind_quorum_ = false;
 
   mutable std::mutex status_mutex_;
   ValidatorStatus status_;  // written on the core loop
