@@ -127,3 +127,5 @@ Questions for the second run. The answers depend on the hosts' queues and stalls
 Questions for the third run: do fewer batches, skipping starved leaders or a shorter hold of the ingress lock help, at 150,000 and at 300,000 orders/s?
 
 Questions for the fourth run: how do release 0.5.0, the probe and the new build compare in turn, also with single orders, a cascade, 400,000 orders/s and killed leaders? Does the audit pass?
+
+Questions for the fifth run: the same, now that a validator that is behind sends its direct clients away. Do the refusals end?
