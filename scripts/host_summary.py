@@ -67,6 +67,10 @@ def format_quantiles(values: Sequence[float], fractions: Sequence[float] = (0.5,
     return " / ".join(format_value(get_quantile(values, fraction)) for fraction in fractions) if values else ""
 
 
+def format_latency(report: dict[str, Any], name: str) -> str:
+    return " / ".join(format_value(report[name][key]) for key in ("p50", "p99")) if name in report else ""
+
+
 def print_table(title: str, header: list[str], rows: Iterable[Sequence[Any]]) -> None:
     print(f"{title}\n\n| {' | '.join(header)} |\n|{'---|' * len(header)}")
     for row in rows:
@@ -80,9 +84,10 @@ class Run:
         self.validators = [sample for sample in self.samples if sample.fields["is_validator"]]
         self.load_hosts = self.samples[len(self.validators):]
         self.name: str = samples[0].fields["run"]
+        self.shard_reports = {int(path.name.split(".")[-2]): json.loads(path.read_text() or "{}") for path in report_paths}
         self.report: dict[str, Any] = {}
         if len(report_paths) == 1:
-            self.report = json.loads(report_paths[0].read_text())
+            self.report = next(iter(self.shard_reports.values()))
         elif report_paths:
             merged = subprocess.run([samples[0].fields["binary"], "merge-reports", *report_paths], stdout=subprocess.PIPE)
             self.report = json.loads(merged.stdout or "{}")
@@ -91,11 +96,8 @@ class Run:
         return [trip.duration_us / 1000 for sample in self.load_hosts for trip in sample.round_trips
                 if host_index in (None, sample.host_index, trip.host_index)]
 
-    def format_latency(self, name: str) -> str:
-        return " / ".join(format_value(self.report[name][key]) for key in ("p50", "p99")) if name in self.report else ""
-
     def make_overview_row(self) -> list[Any]:
-        latencies = map(self.format_latency, ["preconfirmation_ms", "sequencing_ms", "finality_ms", "send_lag_ms"])
+        latencies = (format_latency(self.report, f"{name}_ms") for name in ["preconfirmation", "sequencing", "finality", "send_lag"])
         fields = ["finalized_per_second", "refused", "dropped", "blocks_per_second"]
         return [self.name, *latencies, format_quantiles(self.list_round_trips_ms()),
                 *(self.report.get(name, "") for name in fields),
@@ -155,10 +157,12 @@ class Run:
         last_counts = collections.Counter(max(block, key=block.get) for block in certified_blocks)
         rows = [[sample.host_index, sample.fields["processor"], sample.get_rate("cpu/steal_s"), sample.get_rate("cpu/idle_s"),
                  round(sample.get_rate("metric/admitted_orders_total")), round(sample.get_rate("metric/carried_orders_total")),
-                 format_quantiles(self.list_round_trips_ms(sample.host_index)), last_counts[sample.host_index]]
+                 format_quantiles(self.list_round_trips_ms(sample.host_index)), last_counts[sample.host_index],
+                 format_latency(self.shard_reports.get(sample.host_index, {}), "preconfirmation_ms")]
                 for sample in self.samples]
         print_table("Hosts, validators first:", ["Host", "Processor", "Stolen vCPUs", "Idle vCPUs", "Admitted/s", "Carried/s",
-                                                 "Bare round trip", f"Last to certify, of {len(certified_blocks)} blocks"], rows)
+                                                 "Bare round trip", f"Last to certify, of {len(certified_blocks)} blocks",
+                                                 "Its clients' pre-confirmation"], rows)
 
     def print_stages(self) -> None:
         prefix = "metric/stage_seconds_count"
