@@ -11,9 +11,8 @@ namespace tuvalo::ingress {
 constexpr size_t full_item_count = 512;
 static_assert(full_item_count + crypto::max_bundle_slot_count <= protocol::max_batch_order_count);
 constexpr size_t max_batch_count_without_verdict = 2048;
-constexpr int max_batch_interval_count = 4;
-// A batch covers two thirds of the time to the cutoff.
-constexpr int max_lookahead_interval_count = max_batch_interval_count * 3 / 2;
+// A batch covers two thirds of the time to the cutoff, so at most four batch intervals.
+constexpr int max_lookahead_interval_count = 6;
 
 const SealedBatch::Bundle* SealedBatch::find_bundle(size_t index) const {
   const auto found = std::ranges::upper_bound(bundles_, index, {}, &Bundle::end_index);
@@ -38,9 +37,7 @@ std::optional<Instant> Batcher::get_deadline() const {
   if (open_bundles_.empty()) return std::nullopt;
   Instant deadline = cutoff_time_;
   if (cutoff_time_ <= seal_time_) {
-    // The leader waits only briefly after the cutoff, and the next one is unknown until its proposal arrives.
-    const Duration overdue = cutoff_time_ == Instant::min() ? 0us : seal_time_ - cutoff_time_;
-    deadline = seal_time_ + std::clamp(overdue, batch_interval_, max_batch_interval_count * batch_interval_);
+    deadline = seal_time_ + batch_interval_;
   } else if (cutoff_time_ > seal_time_ + 2 * batch_interval_) {
     const Instant horizon = std::min(cutoff_time_, seal_time_ + max_lookahead_interval_count * batch_interval_);
     deadline = seal_time_ + (horizon - seal_time_) * 2 / 3;

@@ -30,10 +30,6 @@ TEST(BatcherTest, BatchesShortenTowardTheCutoffAndOneEndsAtIt) {
   EXPECT_THAT(list_seal_times(48ms, 0ms, 7), testing::ElementsAre(12, 24, 36, 44, 48, 51, 54));
 }
 
-TEST(BatcherTest, BatchesLengthenAgainWhileTheProposalIsLate) {
-  EXPECT_THAT(list_seal_times(3ms, 0ms, 6), testing::ElementsAre(3, 6, 9, 15, 27, 39));
-}
-
 TEST(BatcherTest, MinimumIntervalHoldsAtTheCutoff) {
   EXPECT_THAT(list_seal_times(24ms, 8ms, 4), testing::ElementsAre(12, 20, 28, 36));
 }
