@@ -3,7 +3,7 @@
 `scripts/measure-hosts` made every table here. Latencies are p50 / p99 in ms.
 
 **Set-up.** 21 validators with stakes from 3 to 10, and 6 load hosts, one of them with an observer. Each is an 8-vCPU virtual machine on shared
-servers, and its link is a single-threaded user-space tunnel. 40,000 traders on 64 direct clients, 120 markets, requote bursts, synced disks, runs of 12 s.
+servers, and its link is a single-threaded user-space tunnel. 40,000 traders on 64 direct clients, 120 markets, requote bursts, synced disks, runs of 12 to 15 s.
 **The proof profile is `none`**, and there are no verifier hosts. No run and no host was left out.
 
 ## Before bundles
@@ -117,15 +117,103 @@ One machine cannot answer these: its 32 cores do not carry 21 validators at 150,
 
 ## With bundles
 
-Questions for the second run. The answers depend on the hosts' queues and stalls, which one machine lacks.
+Four more sets of hosts followed, each with its questions written first. [slow-hosts.md](slow-hosts.md) has the answers of the first three.
 
-1. Which batch does a voter get last: a slow lane's, a relay's or the leader's?
-2. Which of these shortens a round: avoiding slow relays, no relays, a longer or shorter wait before carrying, fewer witnesses, earlier fetches?
-3. Do a third leader, no hedge or another packet interval lower the pre-confirmation's p99?
-4. How long is the ingress lock held and awaited, and do fewer threads help?
+| Set | Questions |
+|---|---|
+| 2 | Which batch does a voter get last? Do other relays, waits, fetches, leaders or packet intervals help? How long is the ingress lock held? |
+| 3 | Do fewer batches, skipping starved leaders or a shorter hold of that lock help, at 150,000 and 300,000 orders/s? |
+| 4 | How do release 0.5.0, the probe and the new build compare in turn, also with single orders, a cascade, 400,000 orders/s and killed leaders? Does the audit pass? |
+| 5 | The same, once a validator that is behind sends its direct clients away. Do the refusals end? |
 
-Questions for the third run: do fewer batches, skipping starved leaders or a shorter hold of the ingress lock help, at 150,000 and at 300,000 orders/s?
+This is set 5: the same processors as before. The median host lost 0.6-1.3 vCPUs and the worst 2.4-4.3, mostly a load host. "New" has bundles, heartbeats and the changes of
+[slow-hosts.md](slow-hosts.md), and also the longer batch intervals that were then removed. Its latencies include bundling and signing. The probe uses bundles and 1 ms between packets.
+Three runs without the last change are in that file.
 
-Questions for the fourth run: how do release 0.5.0, the probe and the new build compare in turn, also with single orders, a cascade, 400,000 orders/s and killed leaders? Does the audit pass?
+| In the order run, at 150,000/s unless stated | First promise | With priority | Finality | Bare round trip | Blocks/s | Refused; dropped |
+|---|---|---|---|---|---|---|
+| **New** | **7.0 / 67** | 12 / 84 | 89 / 208 | 4.9 / 58 | 19.9 | 0 |
+| New, `--max-bundle-size 1` | 9.9 / 91 | 22 / 161 | 112 / 315 | 5.1 / 74 | 19.4 | 0 |
+| Release 0.5.0 | | 17 / 180 | 114 / 377 | 4.3 / 73 | 18.9 | 0 |
+| Probe | 3.2 / 37 | 4.6 / 61 | 46 / 160 | 2.6 / 34 | | |
+| **New** (the run detailed below) | **4.7 / 53** | 7.5 / 72 | 82 / 242 | 3.4 / 52 | 19.9 | 0 |
+| New, 400,000/s | 20 / ∞ | 58 / ∞ | 244 / ∞ | 6.4 / 44 | 14.9 | 8.1%; 0 |
+| Release 0.5.0 | | 15 / 132 | 112 / 266 | 3.9 / 39 | 18.9 | 0 |
+| New, a cascade of 20,030 liquidations; `check --strict` passed | 5.6 / 26 | 11 / 94 | 98 / 346 | 3.6 / 36 | 19.8 | 0 |
+| Probe | 3.5 / 33 | 6.0 / 307 | 55 / 547 | 2.4 / 58 | | |
+| Release 0.5.0 | | 22 / 183 | 171 / 459 | 6.0 / 78 | 15.5 | 0 |
+| **New** | **4.8 / 29** | 7.3 / 62 | 79 / 184 | 3.8 / 35 | 19.9 | 0 |
+| New, 400,000/s | 12 / 136 | 35 / 203 | 187 / 537 | 5.3 / 69 | 16.1 | 0.14%; 167 |
+| Probe | 3.1 / 21 | 4.7 / 38 | 50 / 250 | 2.5 / 38 | | |
 
-Questions for the fifth run: the same, now that a validator that is behind sends its direct clients away. Do the refusals end?
+**The targets of 15 ms and 150 ms are missed, and so is 400,000 orders/s.** Of the other three runs at that rate with some or all of the changes, one on set 3 refused nothing at 18.4 blocks/s, and two on set 4 refused 7% and 11%.
+
+### The time beside the limit
+
+| At 150,000/s | New | Release 0.5.0 | Limit | How the limit is counted |
+|---|---|---|---|---|
+| First promise, p99 | 67, 53, 29 | | 37, 33, 21 | The next run of the probe. The ratios are 1.8, 1.6 and 1.4 |
+| Finality, p50 | 79-89 | 112-171 | 46-55 | The probe |
+| Processor time per order, µs | 15; 9.9 at 400,000/s | 17 | About 3 | One check of each signature, and one execution |
+| Bytes from peers per order | 162-165; 298 with single orders | 316-325 | 150 | The action, a sixth of a bundle's 160 bytes, and the proof for 15 of 21 validators |
+| Cancels overtaken by an action sent 5 ms later | 0.9-1.9%; resting orders' 0.5-1.0% | 12-19% | | |
+
+### Phases of a block
+
+Time since the leader's cutoff, for the median / the 99th percentile of 295 blocks.
+
+| Phase | Half of the validators | 90% | The last |
+|---|---|---|---|
+| Parent certified (leader) | 0 / 25 | | |
+| Payload built (leader) | 11 / 40 | | |
+| Proposal received | 14 / 44 | 17 / 51 | 25 / 120 |
+| Every batch held | 15 / 54 | 19 / 69 | 28 / 135 |
+| Log and witnesses synced | 19 / 64 | 29 / 79 | 43 / 135 |
+| Final | 32 / 83 | 38 / 98 | 51 / 214 |
+| Every verdict | 36 / 84 | 41 / 104 | 52 / 224 |
+| Executed | 36 / 84 | 45 / 152 | 72 / 340 |
+| Result certified | 38 / 88 | 46 / 153 | 73 / 341 |
+
+### Single requests
+
+| Load host | Stolen vCPUs | Bare round trip | Its clients' first promise |
+|---|---|---|---|
+| 22 | 0.1 | 2.2 / 24 | 3.4 / 10 |
+| 21, with the busiest trader | 0.6 | 2.8 / 20 | 4.4 / 12 |
+| 23 | 1.1 | 3.3 / 25 | 4.6 / 15 |
+| 25 | 1.1 | 3.8 / 35 | 5.2 / 30 |
+| 24 | 1.4 | 3.9 / 30 | 5.4 / 29 |
+| 26 | 3.8 | 14 / 90 | 19 / 101 |
+
+A promise's p99 can be below the echo's, because a client asks two leaders, and after 5 ms a third.
+
+### Computing, sending, disk and waiting
+
+| Of the median validator host's 8 vCPUs | 150,000/s | 400,000/s |
+|---|---|---|
+| Computing, in user code | 1.7 | 3.3 |
+| Kernel and interrupts, two thirds of it the tunnel's sending and receiving | 1.4 | 1.6 |
+| Stolen | 0.6 | 0.9 |
+| Idle with disk I/O pending | 0.06 | 0.10 |
+| Idle | 4.4 | 1.9 |
+| Share of time that the disk is busy | 19%, at 66 MB/s | 45%, at 164 MB/s |
+
+| Threads, mean of the validators, µs per order | Running at 150,000/s | Running at 400,000/s | Waiting for a vCPU at 400,000/s |
+|---|---|---|---|
+| The tunnel and kernel workers | 6.9 | 2.7 | 5.0 |
+| `peer`, `core`, `ingress` | 2.3, 2.0, 1.6 | 1.1, 0.65, 0.8 | 1.1, 0.7, 1.1 |
+| `verification`, `dispatch` | 1.75, 1.25 | 1.5, 0.8 | 4.6, 0.5 |
+| `speculation`, `replica`, `execution`, `compute` | 1.3, 0.85, 0.8, 1.6 | 0.9, 0.85, 0.9, 1.3 | 0.5, 0.35, 0.5, 2.7 |
+| `archive`, `log` | 0.5, 0.6 | 0.45, 0.4 | 0.3, 0.3 |
+
+At 150,000 the validators still mostly wait: 11 ms for lanes, 4 for the proposal and its batches, 4 for the disk, 13 for votes and 6 for verdicts and result signatures.
+
+### Why the last ones were last, and what stands in the way
+
+- **The pre-confirmation's p99 is that of the most starved load host.** Host 26 sent 11% of the orders. Validators cannot change that. The clients can only use less of their host:
+  they take 1.2 vCPUs on each, whether it sends 16,000 or 44,000 orders/s, because the cost is per packet. Their user code takes 1.0, and the probe's 0.15. On one starved host the bare round trip's median was 9 ms beside the probe and 23 beside the clients.
+- **The last validators are slower machines.** Hosts 0, 4, 16 and 10 were last for 227 of 295 blocks. Three of them lost 1.3-2.0 vCPUs, and 0 and 10 also had two to three times the mean lane's orders.
+- **The leader waits its full 10 ms for lanes in most blocks,** because some ingress is slow. Waiting less only moves the wait to the voters.
+- **At 400,000 the processors break first.** A round takes over 50 ms, execution is 63 ms behind on the median validator and 920 on the worst, and lanes refuse at their bounds. Each block is
+  executed three times, by `speculation`, `execution` and `replica`, which is 2.7 of the 9.9 µs. Every validator also hashes and logs the padded form, about 410 bytes per order on disk for 153 received.
+  The largest function, `exchange::apply_action`, has about 6% of the time.

@@ -50,7 +50,8 @@ void LeaderReputation::on_leader_succeeded(ValidatorIndex leader) {
 void LeaderReputation::update(Instant now) {
   suspects_.clear();
   for (const auto& [index, entry] : entries_) {
-    const bool is_suspect = now < entry.penalized_until || peers_.get_own_report().lists_as_impaired(index) || peers_.get_health(index).is_starved;
+    const bool is_suspect = now < entry.penalized_until || peers_.get_own_report().lists_as_impaired(index) ||
+                            peers_.get_health(index).is_starved;
     if (is_suspect && committee_->find_validator(index) != nullptr) suspects_.push_back(index);
   }
 }
