@@ -44,12 +44,13 @@ function describeStatus(status, serverName) {
 
 /**
  * Calls `onStatus` after each request, with nothing if it failed.
- * @type {(target: string, serverName: string, onStatus: (status?: ChainStatus) => void) => Promise<void>}
+ * @type {(target: string, serverName: string, onStatus: (status?: ChainStatus) => void,
+ *   getHeaders?: () => Record<string, string>) => Promise<void>}
  */
-export async function watchChainStatus(target, serverName, onStatus) {
+export async function watchChainStatus(target, serverName, onStatus, getHeaders = () => ({})) {
   /** @type {ChainStatus | ReplyError | undefined} */
-  const status = await fetchJson(target, {}, 2000).catch((error) => (error instanceof ReplyError ? error : undefined));
-  setTimeout(watchChainStatus, pollIntervalMs, target, serverName, onStatus);
+  const status = await fetchJson(target, { headers: getHeaders() }, 2000).catch((error) => (error instanceof ReplyError ? error : undefined));
+  setTimeout(watchChainStatus, pollIntervalMs, target, serverName, onStatus, getHeaders);
   const [severity, label, explanation] = describeStatus(status, serverName);
   document.title = explanation ? `${label} · ${pageTitle}` : pageTitle;
   document.body.dataset.severity = severity;

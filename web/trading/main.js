@@ -9,15 +9,19 @@ import { Workspace } from "./workspace.js";
 let workspace;
 // The last login failed because the gateway was unavailable, not because it refused the credentials.
 let needsLoginRetry = false;
+// The API key of `workspace`. A gateway can serve many accounts, and the key selects whose status it reports.
+let apiKey = "";
 
 async function logIn() {
   needsLoginRetry = false;
   const credentials = readCredentials();
+  // The tab must not go on showing and trading one account under the address of another.
+  if (workspace && credentials && credentials.apiKey !== apiKey) return location.reload();
   if (credentials) {
     const gateway = new Gateway(credentials);
     try {
       const identity = await gateway.sendRequest("GET", "tuvalo/v1/account");
-      workspace ??= new Workspace(gateway, identity);
+      if (!workspace) [workspace, apiKey] = [new Workspace(gateway, identity), credentials.apiKey];
     } catch (error) {
       needsLoginRetry = !(error instanceof ReplyError) || error.code === errorCodes.unavailable;
       setContent("login-message", getErrorMessage(error));
@@ -34,9 +38,12 @@ onSubmit("login", () => {
 addEventListener("hashchange", logIn);
 logIn();
 
-watchChainStatus("tuvalo/v1/status", "gateway", (status) => {
+/** @param {import("../common/chain_status.js").ChainStatus} [status] */
+function showStatus(status) {
   workspace?.setChainStatus(status);
   if (!status) return setContent("finality");
   if (needsLoginRetry) logIn();
   setContent("finality", `Block ${formatDecimal(status.finalized_height)}, final ${formatDuration(status.age_ms)} ago`);
-});
+}
+
+watchChainStatus("tuvalo/v1/status", "gateway", showStatus, () => ({ "X-MBX-APIKEY": apiKey }));

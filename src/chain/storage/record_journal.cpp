@@ -145,10 +145,21 @@ StorageResult<> RecordJournal::start_next_file() {
   return file_system_->sync_directory(directory_);
 }
 
+StorageResult<> RecordJournal::reopen_file() {
+  if (file_) return {};
+  const Path path = directory_ / format_numbered_name(file_number_, records_suffix);
+  FilePtr file = TUVALO_TRY(file_system_->open_file(path, OpenMode::existing));
+  if (const uint64_t size = TUVALO_TRY(file->get_size()); size != offset_)
+    return make_storage_error(ErrorKind::damaged, "{} has {} bytes, expected {}", path.string(), size, offset_);
+  file_ = std::move(file);
+  return {};
+}
+
 void RecordJournal::append(ByteView record) { Encoder(buffer_).write(make_frame(FrameType::journal_record, record)); }
 
 StorageResult<> RecordJournal::flush() {
   if (buffer_.empty()) return {};
+  TUVALO_TRY(reopen_file());
   TUVALO_TRY(file_->write(offset_, buffer_));
   offset_ += buffer_.size();
   buffer_.clear();
@@ -156,7 +167,7 @@ StorageResult<> RecordJournal::flush() {
 }
 
 RecordJournal::BackgroundTask RecordJournal::make_sync_task() const {
-  return [file = file_] { return file->sync(); };
+  return [file = file_] { return file ? file->sync() : StorageResult<>(); };
 }
 
 StorageResult<> RecordJournal::write_sync_marker(uint64_t byte_count) {
@@ -166,6 +177,7 @@ StorageResult<> RecordJournal::write_sync_marker(uint64_t byte_count) {
 
 StorageResult<RecordJournal::BackgroundTask> RecordJournal::start_compaction(JournalReader reader,
                                                                              std::function<Bytes()> make_checkpoint) {
+  TUVALO_TRY(reopen_file());
   TUVALO_TRY(flush());
   // Otherwise a power loss could keep records of the next file and lose earlier ones.
   TUVALO_TRY(file_->sync());

@@ -32,6 +32,11 @@ class RecordJournal {
   // Since open() or the last start_compaction().
   uint64_t get_flushed_byte_count() const { return offset_; }
 
+  // For a process with many journals. The caller holds another lock that covers the directory.
+  void release_lock() { lock_.reset(); }
+  // Closes the file until the next write. Call it only when every flushed record is synced.
+  void close_file() { file_.reset(); }
+
   void append(ByteView record);
   [[nodiscard]] StorageResult<> flush();
   BackgroundTask make_sync_task() const;
@@ -48,13 +53,14 @@ class RecordJournal {
   RecordJournal(FileSystem& file_system, Path directory)
       : file_system_(&file_system), directory_(std::move(directory)) {}
   StorageResult<> start_next_file();
+  StorageResult<> reopen_file();
 
   FileSystem* file_system_;
   Path directory_;
   std::unique_ptr<DirectoryLock> lock_;
   uint64_t skipped_byte_count_ = 0;
   uint64_t file_number_ = 0;
-  FilePtr file_;
+  FilePtr file_;  // Null after close_file().
   uint64_t offset_ = 0;
   Bytes buffer_;
 };

@@ -11,11 +11,16 @@ namespace {
 
 Result<> serve_gateway(const gateway::Config& config) {
   gateway::Options options{.find_page = pages::find_trading_file};
-  options.on_ready = [&](const net::Address& address, const gateway::Credentials& credentials) {
+  options.on_ready = [&](const net::Address& address, const gateway::Credentials* credentials) {
+    if (credentials == nullptr) {
+      std::cout << "each account's API key and secret are in "
+                << (config.data_directory / "accounts/NAME/credentials.toml").string() << '\n' << std::flush;
+      return;
+    }
     std::cout << "the API key and secret are in " << (config.data_directory / "credentials.toml").string() << '\n';
     // The address holds the secret, so it stays out of log files.
     if (isatty(STDOUT_FILENO) != 0)
-      std::cout << "trading page: " << gateway::make_page_url(address, credentials) << '\n';
+      std::cout << "trading page: " << gateway::make_page_url(address, *credentials) << '\n';
     std::cout.flush();
   };
   return gateway::run_gateway(config, options);

@@ -5,14 +5,15 @@
 #include "client/signing_batch.hpp"
 #include "exchange/limits.hpp"
 #include "gateway/refusals.hpp"
-#include "protocol/supported_version.hpp"
 
 namespace tuvalo::gateway {
 namespace {
 
-constexpr Duration tick_interval = 100ms;
-// Changes are pushed. A read shows that there has been none.
-constexpr uint64_t market_refresh_ticks = 20;
+// An account without work ticks less often, so that all such accounts of a connection share this interval.
+constexpr Duration shared_idle_tick_interval = 200us;
+constexpr Duration max_idle_tick_interval = 1s;
+constexpr Duration idle_delay = 500ms;
+constexpr Duration action_burst_duration = 1s;
 // Orders wait for the disk before they leave only past these limits, within which the chain remembers every unsynced
 // order's id.
 constexpr uint64_t max_unsynced_order_count = exchange::remembered_id_runs;
@@ -46,35 +47,74 @@ protocol::MarketId find_highest_market(const protocol::AccountUpdate& update) {
 
 }  // namespace
 
-Result<> AccountService::start(const Path& journal_directory, const crypto::SecretKey& journal_key,
-                               client::ClientOptions options, const crypto::SigningKey& key,
-                               const protocol::AccountId& account) {
-  verifier_ = options.verifier;
+Result<> AccountService::open(const Path& journal_directory, const crypto::SecretKey& journal_key,
+                              const protocol::ChainId& chain_id, const crypto::SigningKey& key,
+                              const protocol::AccountId& account) {
   key_ = key;
   account_ = account;
-  TUVALO_TRY(open_journal(journal_directory, journal_key));
-  environment_.loop.post([this, options = std::move(options)] {
-    auto client =
-        client::start_client(options, {environment_.loop, environment_.clock, crypto::get_system_random(), *this});
-    if (!client) return fail(client.error());
-    client_ = std::move(*client);
-    client_->subscribe_to_markets();
-    journal_.compact();
-    tick();
-  });
+  TUVALO_TRY(open_journal(journal_directory, journal_key, chain_id));
+  if (settings_.is_hosted) journal_.release_lock();
+  journal_.compact();
   return {};
 }
 
+void AccountService::attach(ChainConnection& connection) {
+  is_open_ = true;
+  connection_ = &connection;
+  connection.attach(account_, *this);
+}
+
+ApiResult<> AccountService::admit_request() {
+  if (has_failed_ || !is_ready_) {
+    return tl::unexpected(
+        refusal_.value_or(ApiError{ErrorCode::unavailable, "The gateway is connecting and catching up."}));
+  }
+  const bool was_idle = is_idle_;
+  end_idle_period();
+  if (was_idle) synchronize();
+  return {};
+}
+
+void AccountService::close(Task on_closed) {
+  const bool is_intact = is_open_ && !has_failed_;
+  if (is_open_) {
+    send_actions();
+    connection_->detach(account_);
+  }
+  has_failed_ = true;
+  refusal_ = ApiError{ErrorCode::not_authorized, "The account was removed from the gateway."};
+  requests_.poll(Instant::max());
+  is_closed_ = true;
+  ++timer_number_;
+  while (!waiters_.empty()) {
+    complete(waiters_.begin()->first,
+             make_api_error(ErrorCode::outcome_unknown, "Execution status unknown: the account was removed."));
+  }
+  complete_condition_waiters();
+  history_recovery_.reset();
+  held_events_.clear();
+  journal_.start_close(is_intact ? std::optional(encode(Record(GatewayStopped{}))) : std::nullopt,
+                       [this, on_closed = std::move(on_closed)] {
+                         archive_.reset();
+                         const std::optional<GatewayStarted> identity = store_.get_identity();
+                         store_ = {};
+                         if (identity) store_.apply(*identity);
+                         on_closed();
+                       });
+}
+
 Result<> AccountService::stop() {
+  if (!is_open_ || has_failed_) return {};
   const storage::StorageResult<> closed = journal_.close(encode(Record(GatewayStopped{})));
   if (!closed) return make_error("{}", closed.error().message);
   return {};
 }
 
-Result<> AccountService::open_journal(const Path& directory, const crypto::SecretKey& key) {
+Result<> AccountService::open_journal(const Path& directory, const crypto::SecretKey& key,
+ const protocol::ChainId& chain_id) {
   TUVALO_TRY(journal_.open(directory, store_, key));
-  const GatewayStarted previous = store_.get_identity().value_or(GatewayStarted{verifier_->get_chain_id(), account_});
-  if (previous.chain_id != verifier_->get_chain_id() || previous.account != account_) {
+  const GatewayStarted previous = store_.get_identity().value_or(GatewayStarted{chain_id, account_});
+  if (previous.chain_id != chain_id || previous.account != account_) {
     return make_error("{} belongs to another chain or account; use another data_directory", directory.string());
   }
   open_archive_ = std::bind_front(UsedIdArchive::open, directory / "used-ids", key);
@@ -90,7 +130,9 @@ Result<> AccountService::open_journal(const Path& directory, const crypto::Secre
   return {};
 }
 
-void AccountService::add_account() {
+void AccountService::add_to_client() {
+  first_head_height_ = get_status().height;
+  set_timer(tick_interval);
   client::AccountOptions options{*key_, account_, store_.get_delivered_height()};
   for (const PendingAction& pending : store_.get_pending_actions()) {
     if (const std::optional<client::SignedAction> action = store_.find_signed_action(pending)) {
@@ -102,30 +144,62 @@ void AccountService::add_account() {
     }
     if (pending.action) pending_settings_.add_action(pending.sequence, *pending.action, true);
   }
-  if (const auto added = client_->add_account(std::move(options)); !added) fail(added.error());
+  if (const auto added = connection_->get_client().add_account(std::move(options)); !added) fail(added.error());
 }
 
-// The failure waits for one tick, in which the replies to unresolved requests leave.
-void AccountService::check_protocol_version() {
-  const protocol::CommitteePtr committee = verifier_->get_latest_committee();
-  const Result<> supported = committee ? protocol::check_epoch_version(committee->get_info()) : Result<>();
-  if (!supported) environment_.loop.post_after(tick_interval, [this, error = supported.error()] { fail(error); });
+void AccountService::set_timer(Duration delay) {
+  environment_.loop.post_after(delay, [this, number = ++timer_number_] {
+    if (number == timer_number_) tick();
+  });
+}
+
+void AccountService::end_idle_period() {
+  activity_time_ = environment_.clock.get_now();
+  if (std::exchange(is_idle_, false) && !is_closed_) set_timer(tick_interval);
+}
+
+bool AccountService::has_pending_work() const {
+  if (!waiters_.empty() || !condition_waiters_.empty() || !requests_.is_empty() || !held_events_.empty()) return true;
+  if (has_failed_ || (refusal_ && !is_ready_)) return false;
+  return !is_ready_ || (!unauthorized_since_ && (is_reloading() || store_.get_lost_orders() == LostOrders::unchecked));
 }
 
 void AccountService::tick() {
-  environment_.loop.post_after(tick_interval, [this] { tick(); });
   const Instant now = environment_.clock.get_now();
   while (!waiters_.empty() && waiters_.begin()->second.deadline <= now)
     complete(waiters_.begin()->first, make_timeout_error());
-  check_protocol_version();
   synchronize();
-  if (!is_ready_ && unauthorized_since_ && now - *unauthorized_since_ > authorization_timeout) {
-    fail({"the key in key_file is revoked, expired or was never authorized"});
-  }
-  if (++tick_count_ % market_refresh_ticks == 0 || !markets_ || !held_events_.empty()) refresh_markets();
+  if (!is_ready_ && unauthorized_since_ && now - *unauthorized_since_ > authorization_timeout)
+    report_start_error(ErrorCode::not_authorized, {"the key in key_file is revoked, expired or was never authorized"});
+  if (!held_events_.empty()) connection_->refresh_markets();
   requests_.poll(now);
   archive_used_ids();
+  store_.reserve_indexes();
   sync_journal();
+  is_idle_ = settings_.is_hosted && now - activity_time_ > idle_delay && !has_pending_work() &&
+             (journal_.close_idle_file() || has_failed_);
+  const Duration idle_interval = shared_idle_tick_interval * static_cast<int64_t>(connection_->get_account_count());
+  set_timer(is_idle_ ? std::clamp(idle_interval, tick_interval, max_idle_tick_interval) : tick_interval);
+}
+
+void AccountService::report_start_error(ErrorCode code, const Error& error) {
+  if (!settings_.is_hosted) return fail(error);
+  if (has_failed_) return;
+  if (!refusal_) spdlog::warn("account {}: {}", crypto::format_account_id(account_), error.message);
+  refusal_ = ApiError{code, fmt::format("The account cannot start: {}.", error.message)};
+}
+
+ApiResult<> AccountService::take_action_credit(const protocol::TradingAction& action) {
+  if (!settings_.max_action_rate) return {};
+  const Instant now = environment_.clock.get_now();
+  const Instant end_time = std::max(credit_end_time_, now) + Duration(1s) / *settings_.max_action_rate;
+  if (end_time - now > (protocol::lowers_risk(action) ? 2 : 1) * action_burst_duration) {
+    return make_api_error(ErrorCode::too_many_requests,
+                          "The account has exceeded max_account_action_rate, {} actions a second. Nothing was sent.",
+                          *settings_.max_action_rate);
+  }
+  credit_end_time_ = end_time;
+  return {};
 }
 
 void AccountService::sync_journal() {
@@ -151,6 +225,7 @@ void AccountService::wait_until_durable(LocalOrderId id, CompletionHandler on_do
 }
 
 void AccountService::enqueue(QueuedRequest request) {
+  if (is_closed_) return request.reply(tl::unexpected(*refusal_));
   requests_.add(std::move(request), environment_.clock.get_now() + request_timeout_);
 }
 
@@ -199,11 +274,12 @@ ApiResult<> AccountService::submit(Submission submission, ProgressHandler on_pro
     return make_api_error(ErrorCode::unavailable,
                           "The gateway reaches too few validators to load the account. Nothing was sent.");
   }
-  if (has_failed_) return make_api_error(ErrorCode::unavailable, "The gateway is stopping. Nothing was sent.");
-  if (client_->get_unresolved_count() >= max_unresolved_action_count) {
+  if (has_failed_) return make_api_error(ErrorCode::unavailable, "{} Nothing was sent.", refusal_->message);
+  if (store_.get_pending_action_count() >= max_unresolved_action_count) {
     return make_api_error(ErrorCode::overloaded, "{} actions await their outcome. Nothing was sent.",
                           max_unresolved_action_count);
   }
+  TUVALO_TRY(take_action_credit(action));
   const uint64_t time_us = get_time_us();
   const bool requires_predecessor =
       order != nullptr && pending_settings_.get_dependency(*order) == SettingsDependency::predecessor;
@@ -228,7 +304,7 @@ void AccountService::send_actions() {
   std::vector<Record> records;
   client::SigningBatch batch;
   for (size_t index = 0; index < actions.size();) {
-    client::UnsignedBundle prepared = client_->prepare_bundle(account_, std::span(actions).subspan(index)).value();
+    client::UnsignedBundle prepared = connection_->get_client().prepare_bundle(account_, std::span(actions).subspan(index)).value();
     const auto bundle = std::make_shared<crypto::SignedBundle>(std::move(prepared.bundle));
     batch.add(*key_, prepared.ids.front(), bundle->signature);
     BundleSent record{bundle, {}};
@@ -244,7 +320,7 @@ void AccountService::send_actions() {
   uint64_t tag = actions.front().options.tag;
   for (const Record& record : records) {
     const auto& sent = std::get<BundleSent>(record);
-    if (has_failed_ || !client_->submit_signed(account_, *sent.bundle, tag))
+    if (has_failed_ || !connection_->get_client().submit_signed(account_, *sent.bundle, tag))
       environment_.loop.post([this, sent, tag] { fail_unsent_bundle(sent, tag); });
     tag += sent.entries.size();
   }
@@ -290,6 +366,7 @@ void AccountService::wait_for_earlier_requests(const CompletionHandler& on_done)
 }
 
 void AccountService::wait_for_condition(std::function<bool()> is_satisfied, std::function<void(bool)> on_end) {
+  if (is_closed_) return on_end(false);
   if (is_satisfied()) return on_end(true);
   condition_waiters_.push_back(
       {environment_.clock.get_now() + request_timeout_, std::move(is_satisfied), std::move(on_end)});
@@ -298,7 +375,7 @@ void AccountService::wait_for_condition(std::function<bool()> is_satisfied, std:
 void AccountService::complete_condition_waiters() {
   const Instant now = environment_.clock.get_now();
   for (ConditionWaiter& waiter : std::exchange(condition_waiters_, {})) {
-    if (const bool is_satisfied = waiter.is_satisfied(); is_satisfied || waiter.deadline <= now) {
+    if (const bool is_satisfied = !is_closed_ && waiter.is_satisfied(); is_satisfied || is_closed_ || waiter.deadline <= now) {
       waiter.on_end(is_satisfied);
     } else {
       condition_waiters_.push_back(std::move(waiter));
@@ -343,14 +420,15 @@ void AccountService::on_refused(const client::OrderRef& order, protocol::Admissi
 }
 
 void AccountService::handle_in_order(Task handle, protocol::MarketId market, protocol::Height height) {
-  const bool has_market = market == 0 || markets_->has_market(market);
+  const bool has_market = market == 0 || get_markets()->has_market(market);
   if (held_events_.empty() && has_market && !is_holding_updates_) return handle();
   held_events_.push_back({market, std::move(handle), height});
-  if (!has_market) refresh_markets();
+  end_idle_period();
+  if (!has_market) connection_->refresh_markets();
 }
 
 void AccountService::release_held_events(protocol::Height max_height) {
-  while (!held_events_.empty() && markets_->has_market(held_events_.front().market) &&
+  while (!held_events_.empty() && get_markets()->has_market(held_events_.front().market) &&
          held_events_.front().height <= max_height) {
     held_events_.front().handle();
     held_events_.pop_front();
@@ -366,7 +444,7 @@ void AccountService::resolve_saved_action(const client::OrderRef& order,
   if (!refusal) return resolve_action(order, Progress::executed);
   const auto found = waiters_.find(order.tag);
   if (found == waiters_.end()) return resolve_action(order, Progress::dropped);
-  resolve_action(order, tl::unexpected(make_refusal_error(*refusal, markets_->get_market(found->second.market))));
+  resolve_action(order, tl::unexpected(make_refusal_error(*refusal, get_markets()->get_market(found->second.market))));
 }
 
 void AccountService::on_dropped(const client::OrderRef& order) {
@@ -408,7 +486,7 @@ void AccountService::apply_update(UpdateSaved record) {
   if (last_update_height_ <= store_.get_delivered_height().value_or(last_update_height_)) return;
   for (const protocol::TradingEvent& event : record.update.events) {
     if (const auto* fill = std::get_if<protocol::FillEvent>(&event)) {
-      record.tick_lot_values.push_back(markets_->get_market(fill->market).parameters.tick_lot_value);
+      record.tick_lot_values.push_back(get_markets()->get_market(fill->market).parameters.tick_lot_value);
     }
   }
   apply(std::move(record));
@@ -417,15 +495,9 @@ void AccountService::apply_update(UpdateSaved record) {
   complete_condition_waiters();
 }
 
-void AccountService::on_connection_error(const Error& error) {
-  environment_.on_connection_error(error);
-  const Instant now = environment_.clock.get_now();
-  if (now - error_log_time_ < 1s) return;
-  error_log_time_ = now;
-  spdlog::warn("{}", error.message);
-}
-
 void AccountService::apply(const Record& record) {
+  if (is_closed_) return;
+  end_idle_period();
   send_actions();
   journal_.append(encode(record));
   const auto* saved = std::get_if<UpdateSaved>(&record);
@@ -443,7 +515,10 @@ void AccountService::apply(const Record& record) {
 }
 
 void AccountService::fail(const Error& error) {
-  if (!std::exchange(has_failed_, true)) environment_.on_failure(error);
+  if (std::exchange(has_failed_, true)) return;
+  refusal_ = ApiError{ErrorCode::unavailable, fmt::format("The account has stopped: {}.", error.message)};
+  environment_.streams.set_user_stream_error(refusal_);
+  environment_.on_failure(error);
 }
 
 uint64_t AccountService::get_time_us() {

@@ -1,4 +1,4 @@
-// The gateway's account: its client, its orders and the journal of both.
+// One account of the gateway: its actions, its orders and the journal of both.
 //
 // An action is in the journal before it leaves, so after a restart the same signed bytes are resumed. The chain
 // executes them at most once, and the client proves their outcome or their drop. The journal is synced while the
@@ -10,13 +10,12 @@
 // account_service_names.cpp decides whether a name is taken.
 #pragma once
 
-#include "client/client.hpp"
+#include "gateway/chain_connection.hpp"
 #include "gateway/config.hpp"
 #include "gateway/history_recovery.hpp"
 #include "gateway/journal.hpp"
 #include "gateway/pending_settings.hpp"
 #include "gateway/request_queue.hpp"
-#include "gateway/shared_read.hpp"
 #include "gateway/statement_service.hpp"
 #include "gateway/stream_hub.hpp"
 #include "gateway/used_id_archive.hpp"
@@ -30,8 +29,6 @@ using ProgressHandler = std::function<void(ApiResult<Progress>)>;
 
 using AccountViewPtr = std::shared_ptr<const protocol::AccountView>;
 using AccountHandler = std::function<void(const ApiResult<AccountViewPtr>&)>;
-
-using CompletionHandler = std::function<void(const ApiResult<>&)>;
 
 tl::unexpected<ApiError> make_unknown_acceptance_error();
 
@@ -48,38 +45,52 @@ struct AccountEnvironment {
   net::Loop& loop;
   JournalEnvironment disk;
   const Clock& clock;
-  StreamHub& streams;
+  UserStream& streams;
   StatementService& statement;
-  // After each read of the markets at a new height.
-  std::function<void(const MarketsPtr&)> on_markets;
   // Exactly one of these is called first. After `on_failure` nothing more is sent.
   std::function<void()> on_ready;
   std::function<void(const Error&)> on_failure;
-  std::function<void(const Error&)> on_connection_error;
 };
 
-// Apart from start() and stop(), use it only on its loop, and only after on_ready.
-class AccountService final : private client::Listener {
- public:
-  AccountService(AccountEnvironment environment, Duration request_timeout)
-      : environment_(std::move(environment)),
-        request_timeout_(request_timeout),
-        journal_(environment_.disk, environment_.loop, [this](const Error& error) { fail(error); }) {}
+struct AccountSettings {
+  Duration request_timeout;
+  std::optional<uint32_t> max_action_rate{};  // A second. Actions that lower risk get as many again in a burst.
+  // The process serves other accounts too. This one then keeps no idle file open, and waits for its key to be
+  // authorized and its account to be registered.
+  bool is_hosted = false;
+};
 
-  [[nodiscard]] Result<> start(const Path& journal_directory, const crypto::SecretKey& journal_key,
-                               client::ClientOptions options, const crypto::SigningKey& key,
-                               const protocol::AccountId& account);
-  // Records that this run lost no order. Call it once all threads have stopped, unless the service has failed.
+// Apart from open() and stop(), use it only on its loop.
+class AccountService final : private AccountListener {
+ public:
+  AccountService(AccountEnvironment environment, AccountSettings settings)
+      : environment_(std::move(environment)),
+        settings_(settings),
+        request_timeout_(settings.request_timeout),
+        journal_(environment_.disk, environment_.loop, [this](const Error& error) {
+          // open() runs on another thread.
+          is_open_ ? fail(error) : environment_.loop.post([this, error] { fail(error); });
+        }) {}
+
+  [[nodiscard]] Result<> open(const Path& journal_directory, const crypto::SecretKey& journal_key,
+                              const protocol::ChainId& chain_id, const crypto::SigningKey& key,
+                              const protocol::AccountId& account);
+  void attach(ChainConnection& connection);
+  void fail(const Error& error);
+  // Answers every waiting request, and calls `on_closed` once the journal may be opened again.
+  void close(Task on_closed);
+  // Records that this run lost no order, unless the service has failed. Call it once all threads have stopped.
   [[nodiscard]] Result<> stop();
 
+  // Call it before each request. The functions below need it to have succeeded.
+  [[nodiscard]] ApiResult<> admit_request();
+
   const OrderStore& get_store() const { return store_; }
-  const MarketsPtr& get_markets() const { return markets_; }
-  // Whether no read of the markets has succeeded for a few seconds. All marks then count as stale.
-  bool are_markets_outdated() const;
-  // Until then, get_markets() has only the markets of the genesis.
-  bool has_read_markets() const { return markets_read_time_.has_value(); }
-  protocol::ProtocolVersion get_protocol_version() const { return verifier_->get_latest_committee()->get_version(); }
-  client::ClientStatus get_status() const;
+  const MarketsPtr& get_markets() const { return connection_->get_markets(); }
+  protocol::ProtocolVersion get_protocol_version() const {
+    return connection_->get_verifier().get_latest_committee()->get_version();
+  }
+  client::ClientStatus get_status() const { return connection_->get_status(); }
   // A ClientState's name, `synchronizing` or `unauthorized`.
   std::string_view get_state_name() const;
   uint64_t get_time_ms() const { return environment_.clock.get_wall_time_ms(); }
@@ -155,22 +166,16 @@ class AccountService final : private client::Listener {
   void on_update(const protocol::ResultHeader& header, const protocol::AccountUpdate& update) override;
   void on_updates_missed(const protocol::AccountId& account, protocol::Height height) override;
   void on_login(const protocol::AccountId& account, bool is_authorized) override;
-  void on_result(const protocol::Hashed<protocol::ResultHeader>& header) override;
-  void on_markets(const protocol::MarketsSnapshot& snapshot) override;
-  void on_status(const client::ClientStatus& status) override;
-  void on_connection_error(const Error& error) override;
+  void add_to_client() override;
+  void on_connection_change() override;
 
-  Result<> open_journal(const Path& directory, const crypto::SecretKey& key);
+  Result<> open_journal(const Path& directory, const crypto::SecretKey& key, const protocol::ChainId& chain_id);
   ApiResult<bool> is_archived_id(protocol::ClientOrderId id);
   void archive_used_ids();
-  void add_account();
-  void refresh_markets();
   void load_account();
   void finish_load(const Result<protocol::AccountSnapshot>& snapshot, uint64_t invalidation_count);
   void apply_snapshot(const protocol::AccountSnapshot& snapshot);
   void invalidate_account();
-  void confirm_connection();
-  bool was_paused() const;
   void start_history_recovery();
   void read_missed_history(const std::shared_ptr<const HistoryRecovery>& recovery);
   void finish_history_recovery(const std::shared_ptr<const HistoryRecovery>& recovery,
@@ -183,8 +188,13 @@ class AccountService final : private client::Listener {
   bool is_synchronized() const;
   tl::unexpected<ApiError> make_synchronization_error() const;
   void check_readiness();
-  void check_protocol_version();
+  // Fails the service, or for a hosted account makes `error` the answer to requests until it is ready.
+  void report_start_error(ErrorCode code, const Error& error);
   void tick();
+  void set_timer(Duration delay);
+  void end_idle_period();
+  bool has_pending_work() const;
+  [[nodiscard]] ApiResult<> take_action_credit(const protocol::TradingAction& action);
   void complete(uint64_t tag, const ApiResult<Progress>& progress);
   void complete_before_outcome(uint64_t tag, ReplyStage stage);
   void wait_for_condition(std::function<bool()> is_satisfied, std::function<void(bool)> on_end);
@@ -202,31 +212,25 @@ class AccountService final : private client::Listener {
   void fail_unsent_bundle(const BundleSent& record, uint64_t first_tag);
   void sync_journal();
   void start_account_read(const AccountHandler& on_read);
-  [[nodiscard]] Result<> set_markets(const protocol::MarketsSnapshot& snapshot);
-  void start_markets_read(const CompletionHandler& on_read);
-  // Calls `on_known` once `market` is in get_markets(), or with an error.
-  void require_market(protocol::MarketId market, CompletionHandler on_known);
   void resolve_action(const client::OrderRef& order, const ApiResult<Progress>& progress);
-  void fail(const Error& error);
   static uint64_t get_time_us();
 
   AccountEnvironment environment_;
+  AccountSettings settings_;
   Duration request_timeout_;
-  std::shared_ptr<client::ChainVerifier> verifier_;
+  ChainConnection* connection_ = nullptr;
   std::optional<crypto::SigningKey> key_;
   protocol::AccountId account_{};
-  std::shared_ptr<client::Client> client_;
   Journal journal_;
   OrderStore store_;
   std::function<Result<UsedIdArchive>(uint64_t batch_count)> open_archive_;
   std::optional<UsedIdArchive> archive_;  // Present once it has a batch.
-  MarketsPtr markets_;
-  protocol::Height markets_height_;
-  std::optional<Instant> markets_read_time_;
   PendingSettings pending_settings_;
   RequestQueue requests_;
 
-  bool is_account_added_ = false;
+  bool is_open_ = false;  // Set by attach().
+  bool is_closed_ = false;
+  bool is_idle_ = false;
   bool has_logged_in_ = false;
   bool is_ready_ = false;
   bool has_failed_ = false;
@@ -236,26 +240,22 @@ class AccountService final : private client::Listener {
   bool is_holding_updates_ = false;
   bool has_unconfirmed_load_ = false;
   bool is_archiving_ = false;
-  bool is_confirming_connection_ = false;
-  bool is_connection_confirmed_ = false;
-  Instant synchronize_time_;
-  uint64_t status_change_count_ = 0;
+  std::optional<ApiError> refusal_;  // Why the service has failed, or is not ready.
+  uint64_t timer_number_ = 0;
+  Instant activity_time_;
+  Instant credit_end_time_;  // At the maximum rate, the actions so far would last until then.
   uint64_t invalidation_count_ = 0;
-  std::optional<protocol::Height> first_head_height_;
+  protocol::Height first_head_height_;
   std::optional<protocol::Height> first_synchronized_height_;
   protocol::Height last_update_height_;
   protocol::Height fetched_height_;  // The head at `connected_time_`.
-  uint64_t head_time_ms_ = 0;
   Instant connected_time_;  // When the client last had a validator, and no update to fetch.
   std::shared_ptr<const HistoryRecovery> history_recovery_;
   std::deque<HeldEvent> held_events_;
   LocalOrderId first_unsynced_order_id_ = 0;
   // Stream events, each with the next order id at its time.
   std::deque<std::pair<LocalOrderId, std::vector<OrderChange>>> unsynced_changes_;
-  bool is_stalled_ = false;
   std::optional<Instant> unauthorized_since_;
-  Instant error_log_time_;
-  uint64_t tick_count_ = 0;
   std::deque<protocol::Height> unsynced_order_heights_;  // When each was sent.
   size_t delayed_publication_count_ = 0;
   // An action's tag is its sequence in the store. These have the last tags, and are not yet in a bundle.
@@ -264,7 +264,6 @@ class AccountService final : private client::Listener {
   std::map<uint64_t, Waiter> waiters_;  // By tag, and so by deadline.
   std::deque<ConditionWaiter> condition_waiters_;
   SharedRead<ApiResult<AccountViewPtr>> account_read_{[this](const auto& on_read) { start_account_read(on_read); }};
-  SharedRead<ApiResult<>> markets_read_{[this](const auto& on_read) { start_markets_read(on_read); }};
 };
 
 }  // namespace tuvalo::gateway

@@ -56,7 +56,7 @@ ApiResult<bool> AccountService::is_archived_id(protocol::ClientOrderId id) {
   const Result<bool> is_archived = archive_ ? archive_->contains(id) : false;
   if (is_archived) return *is_archived;
   fail(is_archived.error());
-  return make_api_error(ErrorCode::unavailable, "The gateway is stopping: {}.", is_archived.error().message);
+  return make_api_error(ErrorCode::unavailable, "The account has stopped: {}.", is_archived.error().message);
 }
 
 // The ids leave the store only once the archive has them durably.
@@ -70,6 +70,7 @@ void AccountService::archive_used_ids() {
         const Result<> added = archive ? archive->add_batch(index, record.ids) : tl::unexpected(archive.error());
         environment_.loop.post([this, record, archive, added] {
           if (!added) return fail(added.error());
+          if (is_closed_) return;
           archive_ = *archive;
           is_archiving_ = false;
           apply(record);

@@ -6,8 +6,7 @@ namespace tuvalo::gateway {
 namespace {
 
 constexpr Duration load_retry_delay = 1s;
-// Between two calls of synchronize(), which every tick makes.
-constexpr Duration max_pause = 1s;
+constexpr Duration refused_load_retry_delay = 5s;
 constexpr Duration market_retry_delay = 100ms;
 // How long requests wait for the statement after a reload, and how often it is read within and after that time.
 constexpr Duration recovery_wait_timeout = 3s;
@@ -30,31 +29,20 @@ void AccountService::on_login(const protocol::AccountId& /*account*/, bool is_au
     has_logged_in_ = true;
   } else {
     unauthorized_since_ = environment_.clock.get_now();
-    spdlog::warn("the key is not authorized for its account");
+    spdlog::warn("the key is not authorized for account {}", crypto::format_account_id(account_));
   }
+  end_idle_period();
   synchronize();
 }
 
-void AccountService::on_result(const protocol::Hashed<protocol::ResultHeader>& header) {
-  head_time_ms_ = header.time_ms;
-  if (!first_head_height_) first_head_height_ = header.height;
-}
-
-void AccountService::on_status(const client::ClientStatus& status) {
-  if (!markets_) refresh_markets();
-  const bool is_stalled = status.state == client::ClientState::stalled;
-  if (std::exchange(is_stalled_, is_stalled) != is_stalled) {
-    spdlog::warn("the chain is {} at height {}", get_name(status.state), status.height);
-  }
-  ++status_change_count_;
-  is_connection_confirmed_ = false;
-  synchronize();
+void AccountService::on_connection_change() {
+  if (!is_idle_) synchronize();
 }
 
 void AccountService::on_updates_missed(const protocol::AccountId& /*account*/, protocol::Height height) {
   handle_in_order([this, height] {
     spdlog::warn("validators no longer hold some updates up to height {}; reading the open orders afresh", height);
-    apply(UpdatesMissed{height, head_time_ms_});
+    apply(UpdatesMissed{height, connection_->get_head_time_ms()});
     invalidate_account();
   });
 }
@@ -68,18 +56,14 @@ void AccountService::invalidate_account() {
 }
 
 void AccountService::synchronize() {
-  if (was_paused()) {
-    ++status_change_count_;
-    is_connection_confirmed_ = false;
-  }
-  synchronize_time_ = environment_.clock.get_now();
+  if (is_closed_) return;
+  if (!is_holding_updates_) release_held_events();
   const client::ClientStatus status = get_status();
-  if (has_logged_in_ && !unauthorized_since_) {
+  if (has_logged_in_ && !unauthorized_since_ && !has_failed_) {
     if (status.validator && !is_fetching_updates()) {
       fetched_height_ = status.height;
       connected_time_ = environment_.clock.get_now();
     }
-    if (status.state == client::ClientState::live && !is_connection_confirmed_) confirm_connection();
     const bool needs_load = store_.needs_reload() ? has_all_updates() : !store_.get_delivered_height();
     if (needs_load) load_account();
   }
@@ -96,6 +80,7 @@ void AccountService::synchronize() {
       apply(LostOrdersChecked{LostOrders::resolved});
     }
   }
+  if (has_failed_) return complete_condition_waiters();
   environment_.streams.set_user_stream_error(unauthorized_since_ || store_.needs_reload() ||
                                                      !store_.get_delivered_height()
                                                  ? std::optional(make_synchronization_error().value())
@@ -104,32 +89,12 @@ void AccountService::synchronize() {
   complete_condition_waiters();
 }
 
-void AccountService::confirm_connection() {
-  if (std::exchange(is_confirming_connection_, true)) return;
-  client_->synchronize([this, change_count = status_change_count_] {
-    is_confirming_connection_ = false;
-    is_connection_confirmed_ = change_count == status_change_count_ && get_status().state == client::ClientState::live;
-    environment_.loop.post([this] { synchronize(); });
-  });
-}
-
-// An overdue status shows no halt, so requests wait for the connection to be confirmed, as they do on a live chain.
-client::ClientStatus AccountService::get_status() const {
-  client::ClientStatus status = client_->get_status();
-  if (status.is_status_overdue) status.state = client::ClientState::live;
-  return status;
-}
-
-// After a pause of the process, the client says `live` until it has asked its validator again.
-bool AccountService::was_paused() const { return environment_.clock.get_now() - synchronize_time_ > max_pause; }
-
 bool AccountService::has_all_updates() const {
-  return is_connection_confirmed_ && !was_paused() && !get_status().is_status_overdue && !unauthorized_since_ &&
-         !is_fetching_updates();
+  return connection_->is_confirmed() && !unauthorized_since_ && !is_fetching_updates();
 }
 
 bool AccountService::is_fetching_updates() const {
-  return !held_events_.empty() || client_->is_fetching_updates(account_);
+  return !held_events_.empty() || connection_->get_client().is_fetching_updates(account_);
 }
 
 bool AccountService::is_reloading() const {
@@ -138,7 +103,7 @@ bool AccountService::is_reloading() const {
 }
 
 bool AccountService::is_synchronized() const {
-  if (!first_synchronized_height_ || !has_read_markets() || unauthorized_since_ || is_reloading()) return false;
+  if (!first_synchronized_height_ || !connection_->has_read_markets() || unauthorized_since_ || is_reloading()) return false;
   const client::ClientStatus status = get_status();
   if (status.state == client::ClientState::live) return has_all_updates();
   if (status.validator && !is_fetching_updates()) return true;
@@ -186,7 +151,7 @@ void AccountService::wait_for_lost_orders(CompletionHandler on_done) {
 void AccountService::check_readiness() {
   if (is_ready_ || !has_logged_in_ || has_failed_) return;
   const bool is_halted = store_.get_delivered_height() && get_status().state == client::ClientState::stalled;
-  if (!is_synchronized() && !is_halted && !has_unconfirmed_load_ && has_read_markets()) return;
+  if (!is_synchronized() && !is_halted && !has_unconfirmed_load_ && connection_->has_read_markets()) return;
   if (const ApiResult<> checked = check_unused_names(); !checked) spdlog::warn("{}", checked.error().message);
   is_ready_ = true;
   environment_.on_ready();
@@ -196,8 +161,9 @@ void AccountService::load_account() {
   if (std::exchange(is_loading_account_, true)) return;
   const uint64_t invalidation_count = invalidation_count_;
   is_holding_updates_ = std::exchange(was_load_overtaken_, false);
-  client_->read_account(account_, protocol::AccountDetail::with_used_ids,
+  connection_->get_client().read_account(account_, protocol::AccountDetail::with_used_ids,
                         [this, invalidation_count](const Result<protocol::AccountSnapshot>& snapshot) {
+                          if (is_closed_) return;
                           const protocol::Height height = snapshot ? snapshot->height : protocol::Height(UINT64_MAX);
                           is_holding_updates_ = false;
                           release_held_events(height);
@@ -216,12 +182,13 @@ void AccountService::finish_load(const Result<protocol::AccountSnapshot>& snapsh
     const std::string& cause = snapshot.error().message;
     const bool is_final = cause.starts_with(get_name(protocol::ReadFailure::unknown_account)) ||
                           cause.starts_with(get_name(protocol::ReadFailure::not_authorized));
-    if (is_final && !store_.get_delivered_height()) return fail({"cannot read the account: " + cause});
-    spdlog::warn("cannot read the account: {}", cause);
+    const bool is_refused = is_final && !store_.get_delivered_height();
+    const Error error{"cannot read the account: " + cause};
+    is_refused ? report_start_error(ErrorCode::unavailable, error) : connection_->on_connection_error(error);
     has_unconfirmed_load_ = !is_final;
-    return environment_.loop.post_after(load_retry_delay, [this] { is_loading_account_ = false; });
+    return environment_.loop.post_after(is_refused ? refused_load_retry_delay : load_retry_delay, [this] { is_loading_account_ = false; });
   }
-  const auto has_known_market = [&](const auto& open) { return markets_->has_market(open.order.market); };
+  const auto has_known_market = [&](const auto& open) { return get_markets()->has_market(open.order.market); };
   was_load_overtaken_ = snapshot->height < std::max(store_.get_update_height(), last_update_height_);
   if (!held_events_.empty() || !std::ranges::all_of(snapshot->view.open_orders, has_known_market)) {
     return environment_.loop.post_after(market_retry_delay, [this] { is_loading_account_ = false; });
@@ -233,7 +200,7 @@ void AccountService::finish_load(const Result<protocol::AccountSnapshot>& snapsh
 }
 
 void AccountService::apply_snapshot(const protocol::AccountSnapshot& snapshot) {
-  if (!store_.get_delivered_height()) apply(UpdatesMissed{snapshot.height, head_time_ms_});
+  if (!store_.get_delivered_height()) apply(UpdatesMissed{snapshot.height, connection_->get_head_time_ms()});
   apply(ProtocolVersionRead{get_protocol_version()});
   apply(UsedIdsLoaded{snapshot.used_id_runs});
   // Release 0.3.0, whose genesis states no version, started its counter up to 2^52 above min_order_id. Such an id
@@ -244,13 +211,13 @@ void AccountService::apply_snapshot(const protocol::AccountSnapshot& snapshot) {
     return run.second >= OrderStore::min_order_id && run.first < counter_end &&
            store_.find_order_by_chain_id(run.second) == nullptr;
   };
-  if (verifier_->get_genesis()->protocol_version == protocol::unstated_genesis_version &&
+  if (connection_->get_verifier().get_genesis()->protocol_version == protocol::unstated_genesis_version &&
       std::ranges::any_of(snapshot.used_id_runs, is_lost_counter_run)) {
     apply(LostOrdersChecked{LostOrders::unprovable});
   }
   apply(AccountLoaded{{snapshot.height, AccountLoaded::View::create(snapshot.view)}, snapshot.height, get_time_us()});
   // The snapshot can be newer than the last result that the gateway has seen.
-  if (store_.needs_earlier_history_gap()) apply(EarlierHistoryMissed{std::max(head_time_ms_, get_time_ms())});
+  if (store_.needs_earlier_history_gap()) apply(EarlierHistoryMissed{std::max(connection_->get_head_time_ms(), get_time_ms())});
   sync_journal();
   start_history_recovery();
 }
@@ -267,8 +234,9 @@ void AccountService::start_history_recovery() {
 }
 
 void AccountService::read_missed_history(const std::shared_ptr<const HistoryRecovery>& recovery) {
+  if (is_closed_) return;
   environment_.statement.read_entries(
-      recovery->query.height, [this, recovery, first_epoch = find_first_numbered_epoch(*verifier_)](
+      recovery->query.height, [this, recovery, first_epoch = find_first_numbered_epoch(connection_->get_verifier())](
                                   const Result<std::span<const statement::Entry>>& statement) {
         auto entries =
             statement.map([&](auto all_entries) { return recovery->query.select_entries(all_entries, first_epoch); });
@@ -281,13 +249,13 @@ void AccountService::finish_history_recovery(const std::shared_ptr<const History
                                              const Result<std::vector<HistoryRecovered::Entry>>& entries) {
   if (recovery != history_recovery_) return;
   const bool is_awaited = environment_.clock.get_now() < recovery->wait_deadline;
-  const auto has_known_market = [&](const auto& selected) { return markets_->has_market(selected.entry.note.market); };
+  const auto has_known_market = [&](const auto& selected) { return get_markets()->has_market(selected.entry.note.market); };
   if (!entries || !std::ranges::all_of(*entries, has_known_market)) {
-    if (!entries && !is_awaited) on_connection_error({"cannot read the missed fills: " + entries.error().message});
+    if (!entries && !is_awaited) connection_->on_connection_error({"cannot read the missed fills: " + entries.error().message});
     return environment_.loop.post_after(is_awaited ? urgent_recovery_retry_delay : recovery_retry_delay,
                                         [this, recovery] { read_missed_history(recovery); });
   }
-  HistoryRecovered record = make_recovery_record(store_, recovery->query, *entries, *markets_);
+  HistoryRecovered record = make_recovery_record(store_, recovery->query, *entries, *get_markets());
   apply(evict_excess_entries(record, store_));
   apply(std::move(record));
   history_recovery_.reset();

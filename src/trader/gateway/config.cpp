@@ -20,7 +20,8 @@ void bind_config(launch::TomlSchema& schema, Config& config) {
   schema.bind("chain_id", config.chain_id);
   schema.bind("seed", config.seed);
   bind_seeds(schema, config.seeds);
-  schema.require("key_file", config.key_file);
+  schema.bind("key_file", config.key_file);
+  schema.bind("accounts_directory", config.accounts_directory);
   schema.bind("passphrase_file", config.passphrase_file);
   schema.bind("previous_key_file", config.previous_key_file);
   schema.bind("previous_passphrase_file", config.previous_passphrase_file);
@@ -29,11 +30,22 @@ void bind_config(launch::TomlSchema& schema, Config& config) {
   schema.bind("request_timeout_ms", config.request_timeout, 100ms);
   schema.bind("observer_url", config.observer_url);
   schema.bind("viewer_key_file", config.viewer_key_file);
+  if (!config.accounts_directory) return;
+  schema.bind("max_account_action_rate", config.max_account_action_rate, 200, 1'000'000);
+  schema.bind("max_account_pending_requests", config.max_account_pending_requests, 1, 1'000'000);
 }
 
 Result<> validate_config(const Config& config) {
   if (!config.genesis_file && !(config.chain_id && (config.seed || !config.seeds.empty()))) {
     return make_error("expected genesis_file, or chain_id with seed or seeds");
+  }
+  if (config.key_file.has_value() == config.accounts_directory.has_value())
+    return make_error("expected either key_file or accounts_directory");
+  if (config.accounts_directory &&
+      (config.previous_key_file || config.previous_passphrase_file || config.viewer_key_file)) {
+    return make_error(
+        "previous_key_file, previous_passphrase_file and viewer_key_file need key_file; in accounts_directory, use "
+        "NAME.previous-key, NAME.previous-passphrase and NAME.viewer-key");
   }
   if (!is_loopback_name(config.listen.host)) {
     return make_error("listen is {}, expected a loopback address: the API is not encrypted", to_string(config.listen));
@@ -46,7 +58,7 @@ Result<> validate_config(const Config& config) {
 // Every step leaves `path` readable.
 Result<> move_behind_link(const Path& path, const Path& directory) {
   const Path target =
-      directory / fmt::format("credentials-{}.toml", to_hex(crypto::get_system_random().generate_bytes<4>()));
+      directory / fmt::format("credentials-{}.toml", to_hex(crypto::get_system_random().generate_bytes<8>()));
   TUVALO_TRY(
       launch::create_text_file(target, TUVALO_TRY(launch::read_text_file(path)), launch::FileAccess::owner_only));
   const Path link = path.parent_path() / (target.stem().string() + ".link");
@@ -69,6 +81,25 @@ Result<Config> read_config(const Path& path) {
     return make_error("{}: {}", path.string(), valid.error().message);
   }
   return config;
+}
+
+AccountFiles get_account_files(const Config& config) {
+  return {*config.key_file,       config.passphrase_file, config.previous_key_file, config.previous_passphrase_file,
+          config.viewer_key_file, config.data_directory};
+}
+
+AccountFiles find_account_files(const Config& config, const std::string& name) {
+  const auto get_path = [&](const char* extension) { return *config.accounts_directory / (name + extension); };
+  const auto find_file = [&](const char* extension) {
+    std::error_code error;
+    return std::filesystem::exists(get_path(extension), error) ? std::optional(get_path(extension)) : std::nullopt;
+  };
+  return {get_path(".key"),
+          find_file(".passphrase").value_or(config.passphrase_file.value_or(get_path(".passphrase"))),
+          find_file(".previous-key"),
+          find_file(".previous-passphrase"),
+          find_file(".viewer-key"),
+          config.data_directory / "accounts" / name};
 }
 
 std::string format_config(Config config) {

@@ -10,6 +10,16 @@ namespace tuvalo::gateway {
 
 using launch::Path;
 
+// Where one account's keys and data are.
+struct AccountFiles {
+  Path key_file;
+  std::optional<Path> passphrase_file;
+  std::optional<Path> previous_key_file;
+  std::optional<Path> previous_passphrase_file;
+  std::optional<Path> viewer_key_file;
+  Path data_directory;
+};
+
 struct Config {
   // Either the genesis file, or the chain id and client addresses of validators.
   std::optional<Path> genesis_file;
@@ -17,7 +27,9 @@ struct Config {
   std::optional<net::Address> seed;
   std::vector<net::Address> seeds{};
 
-  Path key_file;
+  // Either the key of one account, or a directory with NAME.key for each of many.
+  std::optional<Path> key_file;
+  std::optional<Path> accounts_directory;
   std::optional<Path> passphrase_file;
   // Opens the journal once after `key_file` was replaced.
   std::optional<Path> previous_key_file;
@@ -30,7 +42,18 @@ struct Config {
   // For the statement. The viewer key is needed only if `key_file` holds a trade-only key.
   std::optional<std::string> observer_url;
   std::optional<Path> viewer_key_file;
+
+  // Of each account in `accounts_directory`: its actions a second, and its requests that have no reply yet.
+  uint32_t max_account_action_rate = 2'000;
+  uint32_t max_account_pending_requests = 1'000;
+
+  size_t get_max_unanswered_count() const { return accounts_directory ? max_account_pending_requests : SIZE_MAX; }
 };
+
+// Of the account in `key_file`.
+AccountFiles get_account_files(const Config& config);
+// Of the account `name` in `accounts_directory`. It always names a passphrase file, so nothing asks the terminal.
+AccountFiles find_account_files(const Config& config, const std::string& name);
 
 [[nodiscard]] Result<Config> read_config(const Path& path);
 std::string format_config(Config config);

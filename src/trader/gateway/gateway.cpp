@@ -2,15 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
-#include "gateway/journal_key.hpp"
+#include "gateway/account_host.hpp"
 #include "gateway/market_data_service.hpp"
-#include "gateway/page_routes.hpp"
 #include "gateway/request_guard.hpp"
-#include "gateway/statement_service.hpp"
 #include "gateway/websocket_api.hpp"
 #include "launch/genesis_file.hpp"
 #include "net/system_runtime.hpp"
-#include "wallet/key_file.hpp"
 
 namespace tuvalo::gateway {
 namespace {
@@ -22,6 +19,12 @@ constexpr size_t max_http_thread_count = 6;
 // Each waiting request holds a connection.
 constexpr size_t max_connection_count = 16'384;
 constexpr size_t max_body_bytes = 128 << 10;
+// With accounts_directory. These threads mostly wait, and a file system commits concurrent syncs together.
+constexpr size_t sync_thread_count = 16;
+constexpr size_t statement_thread_count = 4;
+constexpr Duration scan_interval = 500ms;
+// Each account has its own limit, so the client's must not let one account's actions block another's.
+constexpr size_t max_shared_pending_order_count = 20'000'000;
 
 Result<client::ClientOptions> make_client_options(const Config& config) {
   client::ClientOptions options;
@@ -34,26 +37,10 @@ Result<client::ClientOptions> make_client_options(const Config& config) {
   options.seeds = TUVALO_TRY(read_seeds(config));
   options.promise_path = client::PromisePath::direct;
   options.keeps_hashed_ids = true;
+  if (config.accounts_directory) options.max_pending_order_count = max_shared_pending_order_count;
   // A trader has one gateway, so frequent probes cost little, and it notices silence before an order does.
   options.timeouts.idle_probe_delay = options.timeouts.unresolved_probe_delay;
   return options;
-}
-
-Result<std::optional<crypto::ViewerKey>> find_viewer_key(const Config& config, const wallet::KeyFile& key_file) {
-  if (const auto* keys = std::get_if<crypto::TraderKeys>(&key_file)) return keys->viewer_key;
-  if (!config.viewer_key_file) return std::nullopt;
-  const std::string path = config.viewer_key_file->string();
-  const auto key = crypto::parse_viewer_key(TUVALO_TRY(launch::read_text_file(path, launch::FileAccess::owner_only)));
-  if (!key) return make_error("{}: {}", path, key.error().message);
-  if (key->account_id != wallet::get_signer(key_file).account)
-    return make_error("{} is for another account than key_file", path);
-  return *key;
-}
-
-Result<crypto::SigningKey> read_previous_key(const Config& config) {
-  if (!config.previous_key_file) return make_error("it is not set");
-  const Path passphrase_path = config.previous_passphrase_file.value_or(config.passphrase_file.value_or(Path()));
-  return wallet::get_signer(TUVALO_TRY(wallet::read_key_file(*config.previous_key_file, passphrase_path))).key;
 }
 
 // The next start can then do without the configured seeds.
@@ -87,9 +74,9 @@ void send_result(const ResponderPtr& responder, ApiResult<ReplyBody> result) {
 
 class Dispatcher {
  public:
-  Dispatcher(const Options& options, const Credentials& credentials, Router& router, StreamHub& streams,
+  Dispatcher(const Options& options, Router& router, StreamHub& streams,
              const Clock& clock)
-      : options_(options), credentials_(credentials), router_(router), streams_(streams), clock_(clock) {}
+      : options_(options), router_(router), streams_(streams), clock_(clock) {}
 
   void handle(const net::HttpRequest& request, const ResponderPtr& responder) const {
     if (const ApiResult<> started = dispatch(request, responder); !started) {
@@ -104,11 +91,11 @@ class Dispatcher {
     if (route == nullptr) return serve_other_path(request, *responder);
 
     const Access access = route->access;
-    if (access != Access::open) TUVALO_TRY(check_api_key(request, credentials_));
-    if (access == Access::signature) TUVALO_TRY(check_signature(request, credentials_));
+    ServedAccount* account = TUVALO_TRY(router_.find_account(access, net::find_header(request.headers, "X-MBX-APIKEY"), "X-MBX-APIKEY header"));
+    if (access == Access::signature) TUVALO_TRY(check_signature(request, account->credentials));
     Parameters parameters = TUVALO_TRY(Parameters::parse_request(request));
     if (access == Access::signature) TUVALO_TRY(check_timestamp(parameters, clock_.get_wall_time_ms()));
-    router_.start(*route, std::move(parameters), std::bind_front(send_result, responder));
+    router_.start(*route, account, std::move(parameters), std::bind_front(send_result, responder));
     return {};
   }
 
@@ -119,7 +106,7 @@ class Dispatcher {
     }
     if (request.path == websocket_api_path) {
       TUVALO_TRY(check_known_parameters(TUVALO_TRY(Parameters::parse_request(request)), {}));
-      return accept_websocket(responder, make_websocket_api_handlers(router_, credentials_, clock_));
+      return accept_websocket(responder, make_websocket_api_handlers(router_, clock_));
     }
     std::optional<net::HttpResponse> page;
     if (request.method == "GET" && options_.find_page) page = options_.find_page(request.path);
@@ -132,7 +119,6 @@ class Dispatcher {
   }
 
   const Options& options_;
-  const Credentials& credentials_;
   Router& router_;
   StreamHub& streams_;
   const Clock& clock_;
@@ -154,69 +140,128 @@ net::HttpServerOptions make_server_options(const Config& config) {
           .make_error_response = make_error_response};
 }
 
+std::vector<TaskRunner*> create_loops(net::Runtime& runtime, std::string_view name, size_t count,
+                                      net::Priority priority) {
+  std::vector<TaskRunner*> loops(count);
+  std::ranges::generate(loops, [&] { return &runtime.create_loop(name, priority); });
+  return loops;
+}
+
+class Gateway {
+ public:
+  Gateway(const Config& config, const Options& options, client::ClientOptions client_options)
+      : config_(config), options_(options), client_options_(std::move(client_options)) {}
+
+  // `key_file` is that of the only account, unless the configuration has accounts_directory.
+  Result<> run(const std::optional<wallet::KeyFile>& key_file) {
+    Result<> served = serve(key_file);
+    runtime_.stop();
+    server_.reset();
+    if (!served) return served;
+    if (!result_) return result_;
+    net::SystemRuntime closing_runtime;
+    return host_.stop(closing_runtime.create_pool("close", get_thread_count(sync_thread_count), net::Priority::normal));
+  }
+
+ private:
+  size_t get_thread_count(size_t hosted_count) const { return config_.accounts_directory ? hosted_count : 1; }
+
+  Result<> serve(const std::optional<wallet::KeyFile>& key_file) {
+    if (key_file) {
+      only_account_ = TUVALO_TRY(host_.register_account(
+          get_account_files(config_), *key_file, [this] { start_answering(); }, [this](const Error& error) { fail(error); }));
+      router_.set_only_account(*only_account_);
+    }
+    server_ = TUVALO_TRY(net::start_http_server(
+        make_server_options(config_),
+        std::bind_front(&Dispatcher::handle, Dispatcher(options_, router_, streams_, runtime_.get_clock()))));
+    // The lock of this journal also covers the accounts' journals.
+    TUVALO_TRY(market_data_.start(config_.data_directory / "markets"));
+    connection_.start();
+    if (!key_file) return watch_accounts_directory();
+    TUVALO_TRY(host_.start_account(*only_account_, get_account_files(config_), *key_file));
+    shutdown_.wait();
+    return {};
+  }
+
+  Result<> watch_accounts_directory() {
+    WorkerPool& pool = runtime_.create_pool("open", sync_thread_count, net::Priority::normal);
+    TUVALO_TRY(host_.scan_directory(pool));
+    for (bool has_failed = false; !shutdown_.wait_for(scan_interval);) {
+      const Result<> scanned = host_.scan_directory(pool);
+      if (!std::exchange(has_failed, !scanned) && !scanned) spdlog::warn("{}", scanned.error().message);
+    }
+    return {};
+  }
+
+  void start_answering() {
+    store_validators(config_.data_directory, *client_options_.verifier);
+    query_loop_.post([this, urls = list_node_urls(config_, *client_options_.verifier)] {
+      market_data_.start_backfill(backfill_loop_, urls);
+    });
+    router_.set_ready();
+    spdlog::info("the gateway listens on {}", to_string(server_->get_address()));
+    if (options_.on_ready)
+      options_.on_ready(server_->get_address(), only_account_ != nullptr ? &only_account_->credentials : nullptr);
+  }
+
+  void fail(const Error& error) {
+    if (result_) result_ = tl::unexpected(error);
+    shutdown_.request_shutdown();
+  }
+
+  // Only the first connection feeds the market data.
+  ConnectionEnvironment make_connection_environment(bool is_first) {
+    const auto on_ready = [this, is_first] {
+      if (is_first && only_account_ == nullptr) start_answering();
+    };
+    const auto on_markets = [this, is_first](const MarketsPtr& markets) {
+      if (is_first) query_loop_.post([this, markets] { market_data_.on_markets(markets); });
+    };
+    return {loop_, runtime_.get_clock(), on_ready, on_markets, [this](const Error& error) { fail(error); },
+            [this](const Error& error) { router_.set_connection_error(error); }};
+  }
+
+  const Config& config_;
+  const Options& options_;
+  client::ClientOptions client_options_;
+  net::ShutdownSignal shutdown_;
+  net::SystemRuntime runtime_;
+  net::Loop& loop_ = runtime_.create_loop("account", net::Priority::latency_critical);
+  net::Loop& query_loop_ = runtime_.create_loop("query", net::Priority::normal);
+  net::Loop& backfill_loop_ = runtime_.create_loop("backfill", net::Priority::background);
+  net::Loop& compaction_loop_ = runtime_.create_loop("compaction", net::Priority::background);
+  std::vector<TaskRunner*> sync_loops_ =
+      create_loops(runtime_, "sync", get_thread_count(sync_thread_count), net::Priority::latency_critical);
+  StreamHub streams_;
+  MarketDataService market_data_{{storage::get_posix_file_system(), *sync_loops_.front(), compaction_loop_},
+                                 query_loop_, runtime_.get_clock(), streams_};
+  ChainConnection connection_{make_connection_environment(true), client_options_};
+  SharedServices shared_{
+      loop_, runtime_.get_clock(), connection_, streams_, market_data_, query_loop_,
+      runtime_.create_loop("stream", net::Priority::normal), compaction_loop_, sync_loops_,
+      create_loops(runtime_, "statement", get_thread_count(statement_thread_count), net::Priority::normal)};
+  AccountRegistry registry_;
+  AccountHost host_{config_, shared_, registry_, [this] {
+                      auto connection = std::make_unique<ChainConnection>(make_connection_environment(false), client_options_);
+                      connection->start();
+                      return connection;
+                    }};
+  Router router_{shared_, registry_, config_.get_max_unanswered_count()};
+  ServedAccount* only_account_ = nullptr;
+  std::unique_ptr<net::HttpServer> server_;
+  Result<> result_;
+};
+
 }  // namespace
 
 Result<> run_gateway(const Config& config, const Options& options) {
-  const client::ClientOptions client_options = TUVALO_TRY(make_client_options(config));
-  const wallet::KeyFile key_file =
-      TUVALO_TRY(wallet::read_key_file(config.key_file, config.passphrase_file.value_or(Path())));
-  const wallet::TradeKey signer = wallet::get_signer(key_file);
-  const std::optional<crypto::ViewerKey> viewer_key = TUVALO_TRY(find_viewer_key(config, key_file));
-  const Credentials credentials = TUVALO_TRY(read_or_create_credentials(config.data_directory, config.key_file));
-  const Path journal_directory = config.data_directory / "journal";
-  const crypto::SecretKey journal_key =
-      TUVALO_TRY(load_journal_key(journal_directory, signer.key, [&] { return read_previous_key(config); }));
-  AccountIdentity identity{signer.account, client_options.verifier->get_chain_id(), {}, config.genesis_file};
-  if (std::holds_alternative<crypto::TraderKeys>(key_file)) identity.account_key_file = config.key_file;
-
-  net::ShutdownSignal shutdown;
-  net::SystemRuntime runtime;
-  const Clock& clock = runtime.get_clock();
-  net::Loop& loop = runtime.create_loop("account", net::Priority::latency_critical);
-  net::Loop& query_loop = runtime.create_loop("query", net::Priority::normal);
-  net::Loop& backfill_loop = runtime.create_loop("backfill", net::Priority::background);
-  const JournalEnvironment disk{storage::get_posix_file_system(),
-                                runtime.create_loop("sync", net::Priority::latency_critical),
-                                runtime.create_loop("compaction", net::Priority::background)};
-  StreamHub streams(credentials.api_secret, runtime.create_loop("stream", net::Priority::normal), clock);
-  MarketDataService market_data(disk, query_loop, clock, streams);
-  StatementService statement(runtime.create_loop("statement", net::Priority::normal),
-                             client_options.verifier->get_chain_id(), config.observer_url, viewer_key);
-
-  Result<> result;
-  std::optional<Router> router;
-  std::unique_ptr<net::HttpServer> server;
-  const auto on_ready = [&] {
-    store_validators(config.data_directory, *client_options.verifier);
-    query_loop.post([&, urls = list_node_urls(config, *client_options.verifier)] {
-      market_data.start_backfill(backfill_loop, urls);
-    });
-    router->set_ready();
-    spdlog::info("the gateway listens on {}", to_string(server->get_address()));
-    if (options.on_ready) options.on_ready(server->get_address(), credentials);
-  };
-  const auto on_failure = [&](const Error& error) {
-    result = tl::unexpected(error);
-    shutdown.request_shutdown();
-  };
-  const auto on_markets = [&](const MarketsPtr& markets) {
-    query_loop.post([&market_data, markets] { market_data.on_markets(markets); });
-  };
-  const auto on_connection_error = [&](const Error& error) { router->set_connection_error(error); };
-  AccountService account({loop, disk, clock, streams, statement, on_markets, on_ready, on_failure, on_connection_error},
-                         config.request_timeout);
-  router.emplace(Services{account, streams, statement, identity, query_loop, market_data}, loop, clock);
-  server = TUVALO_TRY(net::start_http_server(
-      make_server_options(config),
-      std::bind_front(&Dispatcher::handle, Dispatcher(options, credentials, *router, streams, clock))));
-  Result<> started = market_data.start(config.data_directory / "markets").and_then([&] {
-    return account.start(journal_directory, journal_key, client_options, signer.key, signer.account);
-  });
-  if (started) shutdown.wait();
-  runtime.stop();
-  server.reset();
-  if (!started) return started;
-  return result ? account.stop() : result;
+  client::ClientOptions client_options = TUVALO_TRY(make_client_options(config));
+  // This can ask the terminal for a passphrase, so it precedes the signal handlers.
+  std::optional<wallet::KeyFile> key_file;
+  if (config.key_file)
+    key_file = TUVALO_TRY(wallet::read_key_file(*config.key_file, config.passphrase_file.value_or(Path())));
+  return Gateway(config, options, std::move(client_options)).run(key_file);
 }
 
 }  // namespace tuvalo::gateway

@@ -74,6 +74,10 @@ Result<> Journal::open_files(const storage::Path& directory, const storage::Jour
 }
 
 void Journal::append(ByteView record) {
+  if (!is_closed_) append_record(record);
+}
+
+void Journal::append_record(ByteView record) {
   if (!key_) return files_->append(record);
   Encoder encoder(unencrypted_records_);
   encoder.write(static_cast<uint32_t>(record.size()));
@@ -86,18 +90,26 @@ storage::StorageResult<> Journal::write_records() {
   return files_->flush();
 }
 
+void Journal::fail(const std::string& message) {
+  has_failed_ = true;
+  on_failure_({message});
+}
+
 void Journal::flush() {
-  if (const auto flushed = write_records(); !flushed) on_failure_({flushed.error().message});
+  if (is_closed_) return;
+  if (const auto flushed = write_records(); !flushed) fail(flushed.error().message);
 }
 
 void Journal::start_sync(Task on_synced) {
-  if (is_syncing_) return;
+  if (is_syncing_ || is_closed_) return;
   flush();
+  if (has_failed_ && loss_policy_ == LossPolicy::fail) return;
   const uint64_t byte_count = files_->get_flushed_byte_count();
   if (std::exchange(synced_byte_count_, byte_count) == byte_count) return;
   is_syncing_ = true;
   run_in_background(environment_.sync_runner, files_->make_sync_task(), [this, on_synced = std::move(on_synced)] {
     is_syncing_ = false;
+    if (is_closed_) return;
     write_sync_marker();
     // A compaction starts with a sync on this thread, which is shortest now.
     if (files_->get_flushed_byte_count() > max_file_bytes) compact();
@@ -109,30 +121,50 @@ void Journal::write_sync_marker() {
   if (synced_byte_count_ == UINT64_MAX) return;  // A compaction has replaced the file.
   const bool is_fully_synced = synced_byte_count_ == files_->get_flushed_byte_count();
   if (const auto written = files_->write_sync_marker(synced_byte_count_); !written)
-    on_failure_({written.error().message});
+    fail(written.error().message);
   // The marker alone is no reason for another sync.
   if (is_fully_synced) synced_byte_count_ = files_->get_flushed_byte_count();
 }
 
 void Journal::compact() {
   auto task = start_compaction_(*files_);
-  if (!task) return on_failure_({task.error().message});
+  if (!task) return fail(task.error().message);
   synced_byte_count_ = UINT64_MAX;  // The new file counts from zero, and the next start_sync() must not be skipped.
   run_in_background(environment_.compaction_runner, std::move(*task), [] {});
 }
 
 storage::StorageResult<> Journal::close(ByteView last_record) {
   TUVALO_TRY(write_records().and_then(files_->make_sync_task()));
-  append(last_record);
+  append_record(last_record);
   TUVALO_TRY(write_records().and_then(files_->make_sync_task()));
   return files_->write_sync_marker(files_->get_flushed_byte_count()).and_then(files_->make_sync_task());
+}
+
+void Journal::start_close(std::optional<Bytes> last_record, Task on_closed) {
+  if (files_) flush();
+  is_closed_ = true;
+  const auto close_files = [this, last_record = has_failed_ ? std::nullopt : std::move(last_record),
+                            on_closed = std::move(on_closed)] {
+    if (const auto closed = last_record ? close(*last_record) : storage::StorageResult<>(); !closed)
+      spdlog::warn("{}", closed.error().message);
+    files_.reset();
+    loop_.post(on_closed);
+  };
+  environment_.compaction_runner.post([this, close_files] { environment_.sync_runner.post(close_files); });
+}
+
+bool Journal::close_idle_file() {
+  if (is_syncing_ || !unencrypted_records_.empty() || synced_byte_count_ != files_->get_flushed_byte_count())
+    return false;
+  files_->close_file();
+  return true;
 }
 
 void Journal::run_in_background(TaskRunner& runner, storage::RecordJournal::BackgroundTask task, Task on_success) {
   runner.post([this, task = std::move(task), on_success = std::move(on_success)] {
     const storage::StorageResult<> done = task();
     if (done) return loop_.post(on_success);
-    loop_.post([this, message = done.error().message] { on_failure_({message}); });
+    loop_.post([this, message = done.error().message] { fail(message); });
   });
 }
 

@@ -66,12 +66,22 @@ class Journal {
   void compact();
   // Makes everything durable, and only then `last_record`. Call it once all threads have stopped.
   [[nodiscard]] storage::StorageResult<> close(ByteView last_record);
+  // As close(), or without `last_record` only flushes, after the running syncs and compactions. Nothing is written
+  // after this call. `on_closed` runs on the loop.
+  void start_close(std::optional<Bytes> last_record, Task on_closed);
+
+  // These two leave no file descriptor open while the journal is idle. See storage::RecordJournal.
+  void release_lock() { files_->release_lock(); }
+  // Returns false, and does nothing, unless every record is synced.
+  bool close_idle_file();
 
  private:
   storage::JournalReader add_decryption(const storage::JournalReader& reader) const;
   Bytes encrypt_checkpoint(Bytes checkpoint) const;
   storage::StorageResult<> write_records();
+  void append_record(ByteView record);
   void write_sync_marker();
+  void fail(const std::string& message);
   Result<> open_files(const storage::Path& directory, const storage::JournalReader& reader);
   void run_in_background(TaskRunner& runner, storage::RecordJournal::BackgroundTask task, Task on_success);
 
@@ -86,6 +96,8 @@ class Journal {
   Bytes unencrypted_records_;  // each after its size
   uint64_t synced_byte_count_ = 0;
   bool is_syncing_ = false;
+  bool is_closed_ = false;
+  bool has_failed_ = false;  // A later sync could succeed without the records that a failure lost.
 };
 
 }  // namespace tuvalo::gateway

@@ -17,15 +17,28 @@ tl::unexpected<ApiError> make_unread_markets_error() {
   return make_api_error(ErrorCode::unavailable, "The gateway reaches too few validators to read the markets.");
 }
 
+Route make_public_route(const PublicHandler& handler, Access access = Access::open) {
+  return {access, handler, handler};
+}
+
+Route make_public_query_route(std::function<ApiResult<json::value>(const ChainConnection&)> query) {
+  return make_public_route([query = std::move(query)](PublicServices& services, const Parameters&, const Reply& reply) {
+    reply(query(services.chain));
+    return ApiResult<>();
+  });
+}
+
 // `answer` runs on the query runner, where it delays no order.
 Route make_market_route(ApiResult<json::value> (*answer)(const MarketQuery&), Access access = Access::open) {
-  return {access, [answer](Services& services, const Parameters& parameters, const Reply& reply) -> ApiResult<> {
-            if (!services.account.has_read_markets()) return make_unread_markets_error();
-            services.query_runner.post(
-                [=, &data = services.market_data, markets = services.account.get_markets(),
-                 now_ms = services.account.get_time_ms()] { reply(answer({*markets, data, parameters, now_ms})); });
-            return ApiResult<>();
-          }};
+  const auto handler = [answer](PublicServices& services, const Parameters& parameters,
+                                const Reply& reply) -> ApiResult<> {
+    if (!services.chain.has_read_markets()) return make_unread_markets_error();
+    services.query_runner.post(
+        [=, &data = services.market_data, markets = services.chain.get_markets(),
+         now_ms = services.chain.get_time_ms()] { reply(answer({*markets, data, parameters, now_ms})); });
+    return ApiResult<>();
+  };
+  return make_public_route(handler, access);
 }
 
 // One object if the request names a symbol, and otherwise an array of all.
@@ -54,15 +67,12 @@ ApiResult<json::value> get_premium_index(const MarketQuery& query) {
 
 // Binance clients do not read isMarkStale. In a halt, the last marks are still the chain's.
 Route make_premium_index_route() {
-  return {Access::open,
-          [route = make_market_route(get_premium_index)](Services& services, const Parameters& parameters,
-                                                         const Reply& reply) -> ApiResult<> {
-            if (services.account.are_markets_outdated() &&
-                services.account.get_status().state != client::ClientState::stalled) {
-              return make_unread_markets_error();
-            }
-            return route.handler(services, parameters, reply);
-          }};
+  return make_public_route([route = make_market_route(get_premium_index)](
+                               PublicServices& services, const Parameters& parameters, const Reply& reply) -> ApiResult<> {
+    if (services.chain.are_markets_outdated() && services.chain.get_status().state != client::ClientState::stalled)
+      return make_unread_markets_error();
+    return route.public_handler(services, parameters, reply);
+  });
 }
 
 ApiResult<json::value> get_funding_info(const MarketQuery& query) {
@@ -146,26 +156,39 @@ ApiResult<json::value> get_commission_rate(const MarketQuery& query) {
                       {"takerCommissionRate", exchange::format_multiple(market.taker_fee_ppm, {1, 6})}};
 }
 
-ApiResult<json::value> get_time(Services& services, const Parameters& /*parameters*/) {
-  return json::object{{"serverTime", services.account.get_time_ms()}};
+json::value get_time(const ChainConnection& chain) { return json::object{{"serverTime", chain.get_time_ms()}}; }
+
+json::object describe_status(const client::ClientStatus& status) {
+  return {{"state", get_name(status.state)},
+          {"finalized_height", status.height.value},
+          {"age_ms", status.age / 1ms},
+          {"validator", status.validator ? json::value(*status.validator) : json::value()}};
 }
 
-ApiResult<json::value> get_chain_status(Services& services, const Parameters& /*parameters*/) {
-  const client::ClientStatus status = services.account.get_status();
-  return json::object{{"state", services.account.get_state_name()},
-                      {"finalized_height", status.height.value},
-                      {"age_ms", status.age / 1ms},
-                      {"needs_outage_acknowledgement", services.account.needs_outage_acknowledgement()},
-                      {"has_missing_orders", has_missing_orders(services.account.get_store())},
-                      {"validator", status.validator ? json::value(*status.validator) : json::value()}};
+Route make_status_route() {
+  Route route = make_public_query_route([](const ChainConnection& chain) { return describe_status(chain.get_status()); });
+  route.handler = make_query_handler([](Services& services, const Parameters& /*parameters*/) {
+    json::object status = describe_status(services.account.get_status());
+    status["state"] = services.account.get_state_name();
+    status["needs_outage_acknowledgement"] = services.account.needs_outage_acknowledgement();
+    status["has_missing_orders"] = has_missing_orders(services.account.get_store());
+    return status;
+  });
+  return route;
+}
+
+ApiResult<json::value> refuse_private_data(const ChainConnection& /*chain*/) {
+  return make_api_error(
+      ErrorCode::unsupported,
+      "The book is private: there is no depth, trade tape or open interest. See premiumIndex and markPriceKlines.");
 }
 
 }  // namespace
 
 void add_market_routes(Routes& routes) {
   routes.insert({
-      {"GET /fapi/v1/ping", {Access::open, make_constant_handler(json::object())}},
-      {"GET /fapi/v1/time", {Access::open, make_query_handler(get_time)}},
+      {"GET /fapi/v1/ping", make_public_query_route([](const ChainConnection&) { return json::object(); })},
+      {"GET /fapi/v1/time", make_public_query_route(get_time)},
       {"GET /fapi/v1/exchangeInfo", make_market_route(get_exchange_info)},
       {"GET /fapi/v1/premiumIndex", make_premium_index_route()},
       {"GET /fapi/v1/fundingInfo", make_market_route(get_funding_info)},
@@ -174,16 +197,13 @@ void add_market_routes(Routes& routes) {
       {"GET /fapi/v1/indexPriceKlines", make_market_route(list_candles)},
       {"GET /fapi/v1/leverageBracket", make_market_route(get_leverage_brackets, Access::signature)},
       {"GET /fapi/v1/commissionRate", make_market_route(get_commission_rate, Access::signature)},
-      {"GET /tuvalo/v1/status", {Access::open, make_query_handler(get_chain_status)}},
+      {"GET /tuvalo/v1/status", make_status_route()},
       {"GET /tuvalo/v1/prices", make_market_route(list_price_history)},
   });
-  const Handler refuse = make_constant_handler(make_api_error(
-      ErrorCode::unsupported,
-      "The book is private: there is no depth, trade tape or open interest. See premiumIndex and markPriceKlines."));
   for (const char* path :
        {"v1/depth", "v1/trades", "v1/historicalTrades", "v1/aggTrades", "v1/klines", "v1/openInterest",
         "v1/ticker/24hr", "v1/ticker/bookTicker", "v1/ticker/price", "v2/ticker/price"}) {
-    routes.emplace(fmt::format("GET /fapi/{}", path), Route{Access::open, refuse});
+    routes.emplace(fmt::format("GET /fapi/{}", path), make_public_query_route(refuse_private_data));
   }
 }
 

@@ -473,6 +473,7 @@ void OrderStore::erase_name(const Order& order) { erase_entry(ids_by_name_, orde
 
 void OrderStore::reserve_indexes() {
   constexpr size_t max_order_count = max_ended_order_count + exchange::max_resting_orders_per_account;
+  if (orders_.size() < 1'024 || ids_by_name_.bucket_count() >= max_order_count) return;
   ids_by_name_.reserve(max_order_count);
   ids_by_chain_id_.reserve(max_order_count);
 }

@@ -371,7 +371,7 @@ class OrderStore {
   // sequence.
   uint64_t add_unsent_action(const protocol::TradingAction& action, const std::string& order_name, uint64_t time_us);
 
-  // Sizes the hash tables, so that no later record pauses to rebuild one.
+  // Sizes the hash tables of a busy account, so that no later record pauses to rebuild one. That takes 4 MB.
   void reserve_indexes();
 
   bool has_started_numbering() const { return has_started_numbering_; }
@@ -389,6 +389,7 @@ class OrderStore {
   std::vector<PendingAction> get_pending_actions() const;
   // Empty if an earlier release signed the action.
   std::optional<client::SignedAction> find_signed_action(const PendingAction& pending) const;
+  size_t get_pending_action_count() const { return pending_actions_.size() + unsent_actions_.size(); }
   uint64_t get_last_sequence() const { return last_sequence_; }
   bool has_pending_action_up_to(uint64_t sequence) const;
   protocol::MarginMode get_margin_mode(protocol::MarketId market) const;

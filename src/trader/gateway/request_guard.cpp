@@ -22,11 +22,6 @@ std::optional<std::string_view> remove_signature(std::string_view& fields) {
   return last.substr(prefix.size());
 }
 
-ApiResult<> check_key(std::optional<std::string_view> key, std::string_view source, const Credentials& credentials) {
-  if (crypto::is_equal_in_constant_time(to_bytes(key.value_or("")), to_bytes(credentials.api_key))) return {};
-  return make_api_error(ErrorCode::not_authorized, "The {} is missing or not this gateway's key.", source);
-}
-
 ApiResult<> check_payload(std::string_view payload, std::string_view signature, const Credentials& credentials) {
   const std::string expected = compute_signature(credentials.api_secret, payload);
   const Result<Bytes> received = parse_hex(signature);
@@ -52,14 +47,6 @@ ApiResult<> check_host_and_origin(const net::HttpRequest& request) {
     return make_api_error(ErrorCode::not_authorized, "Requests from other web origins are refused.");
   }
   return {};
-}
-
-ApiResult<> check_api_key(const net::HttpRequest& request, const Credentials& credentials) {
-  return check_key(net::find_header(request.headers, "X-MBX-APIKEY"), "X-MBX-APIKEY header", credentials);
-}
-
-ApiResult<> check_api_key(const Parameters& parameters, const Credentials& credentials) {
-  return check_key(parameters.find("apiKey"), "parameter 'apiKey'", credentials);
 }
 
 std::string compute_signature(std::string_view secret, std::string_view payload) {

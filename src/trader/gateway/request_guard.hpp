@@ -12,11 +12,9 @@ bool is_loopback_name(std::string_view host);
 
 // The Host header names loopback, and an Origin header, if any, is the gateway's own.
 [[nodiscard]] ApiResult<> check_host_and_origin(const net::HttpRequest& request);
-[[nodiscard]] ApiResult<> check_api_key(const net::HttpRequest& request, const Credentials& credentials);
 // The last parameter of the query or of the body is `signature`: the HMAC of the raw query and body without it.
 [[nodiscard]] ApiResult<> check_signature(const net::HttpRequest& request, const Credentials& credentials);
-// In the WebSocket API the key is the parameter `apiKey`, and `signature` covers the other parameters, sorted by name.
-[[nodiscard]] ApiResult<> check_api_key(const Parameters& parameters, const Credentials& credentials);
+// In the WebSocket API `signature` covers the other parameters, sorted by name.
 [[nodiscard]] ApiResult<> check_signature(const Parameters& parameters, const Credentials& credentials);
 [[nodiscard]] ApiResult<> check_timestamp(const Parameters& parameters, uint64_t now_ms);
 

@@ -19,6 +19,7 @@ class RequestQueue {
   void add(QueuedRequest request, Instant deadline);
   // Starts the leading requests that are ready, and fails those whose deadline is at or before `now`.
   void poll(Instant now);
+  bool is_empty() const { return requests_.empty(); }
 
  private:
   std::deque<std::pair<QueuedRequest, Instant>> requests_;

@@ -10,24 +10,32 @@ class MarketDataService;
 class StatementService;
 struct AccountIdentity;
 
-struct Services {
-  AccountService& account;
-  StreamHub& streams;
-  StatementService& statement;
-  const AccountIdentity& identity;
+// What a request without an API key may use.
+struct PublicServices {
+  const ChainConnection& chain;
   TaskRunner& query_runner;              // Formats long replies.
   const MarketDataService& market_data;  // Use it on `query_runner` only.
 };
 
+// Those of the account whose API key the request has.
+struct Services : PublicServices {
+  AccountService& account;
+  UserStream& streams;
+  StatementService& statement;
+  const AccountIdentity& identity;
+};
+
 // Either it fails, or it calls `reply` exactly once, now or later.
 using Handler = std::function<ApiResult<>(Services& services, const Parameters& parameters, const Reply& reply)>;
+using PublicHandler = std::function<ApiResult<>(PublicServices&, const Parameters& parameters, const Reply& reply)>;
 
 enum class Access : uint8_t { open, api_key, signature };
 
 struct Route {
   Access access = Access::signature;
   Handler handler;
-  ParameterNames parameter_names;  // set by the Router
+  PublicHandler public_handler{};  // With Access::open, for a request that names no account.
+  ParameterNames parameter_names{};  // set by the Router
 };
 
 // By method and path, such as "GET /fapi/v1/time".

@@ -17,6 +17,12 @@ std::vector<std::string> split_names(std::string_view text) {
   return names;
 }
 
+bool is_market_topic(const std::string& topic) { return topic.find_first_of("@!") != std::string::npos; }
+
+crypto::Hash hash_listen_key(const std::string& listen_key) {
+  return crypto::compute_tagged_hash("tuvalo/listen-key-index", to_bytes(listen_key));
+}
+
 }  // namespace
 
 std::optional<StreamRequest> parse_stream_request(const net::HttpRequest& request) {
@@ -58,34 +64,27 @@ void StreamHub::Connection::close() {
   if (socket) socket->close();
 }
 
-StreamHub::StreamHub(std::string_view api_secret, TaskRunner& runner, const Clock& clock)
-    : listen_key_(to_hex(crypto::compute_tagged_hash("tuvalo/listen-key", to_bytes(api_secret)))),
-      runner_(runner),
-      clock_(clock) {}
-
 ApiResult<> StreamHub::accept(const StreamRequest& request, net::HttpResponder& responder) {
   const auto connection = std::make_shared<Connection>();
   connection->request = request;
-  // The client can see the end of the handshake before on_open runs, so events are collected from here on.
-  {
-    const std::lock_guard lock(mutex_);
-    connections_.push_back(connection);
-  }
   const auto on_close = [this, connection] {
-    const std::lock_guard lock(mutex_);
-    std::erase(connections_, connection);
+    std::unique_lock lock(mutex_);
+    const std::vector<std::string> topics(connection->topics.begin(), connection->topics.end());
+    lock.unlock();
+    unsubscribe(connection, topics);
   };
   // If the handshake fails, the handlers are destroyed without a call.
   const std::shared_ptr<void> registration(nullptr, [connection, on_close](void* /*unused*/) {
     if (!connection->socket) on_close();
   });
-  TUVALO_TRY(subscribe(*connection, request.topics));
+  // The client can see the end of the handshake before on_open runs, so events are collected from here on.
+  TUVALO_TRY(subscribe(connection, request.topics));
   const auto on_open = [connection, registration](std::shared_ptr<net::WebSocket> socket) {
     connection->set_socket(std::move(socket));
   };
   const auto on_message = [this, connection](std::string_view message) {
     const SocketRequest command = parse_socket_request(message);
-    const ApiResult<json::value> result = run_command(*connection, command);
+    const ApiResult<json::value> result = run_command(connection, command);
     json::object reply;
     reply[result ? "result" : "error"] = result ? *result : describe_error(result.error());
     reply["id"] = command.id;
@@ -94,30 +93,54 @@ ApiResult<> StreamHub::accept(const StreamRequest& request, net::HttpResponder& 
   return accept_websocket(responder, {on_open, on_message, on_close});
 }
 
-ApiResult<> StreamHub::subscribe(Connection& connection, const std::vector<std::string>& topics) {
+UserStream* StreamHub::find_user_stream(const std::string& listen_key) const {
+  const auto found = user_streams_.find(hash_listen_key(listen_key));
+  return found != user_streams_.end() ? found->second : nullptr;
+}
+
+ApiResult<> StreamHub::subscribe(const ConnectionPtr& connection, const std::vector<std::string>& topics) {
+  const std::set<std::string> added(topics.begin(), topics.end());
+  const auto make_limit_error = [] {
+    return make_api_error(ErrorCode::invalid_parameter, "A connection can have at most {} streams.", max_topic_count);
+  };
+  if (added.size() > max_topic_count) return make_limit_error();
   for (const std::string& topic : topics) {
-    if (topic.find_first_of("@!") != std::string::npos) {
-      TUVALO_TRY(parse_market_topic(topic));
-    } else if (!crypto::is_equal_in_constant_time(to_bytes(topic), to_bytes(listen_key_))) {
-      return make_api_error(ErrorCode::invalid_listen_key, "This listenKey does not exist.");
-    }
+    if (is_market_topic(topic)) TUVALO_TRY(parse_market_topic(topic));
   }
   const std::lock_guard lock(mutex_);
-  if (user_stream_error_ && std::ranges::count(topics, listen_key_) > 0) return tl::unexpected(*user_stream_error_);
-  std::set<std::string> merged = connection.topics;
-  merged.insert(topics.begin(), topics.end());
-  if (merged.size() > max_topic_count) {
-    return make_api_error(ErrorCode::invalid_parameter, "A connection can have at most {} streams.", max_topic_count);
+  for (const std::string& topic : added) {
+    if (is_market_topic(topic)) continue;
+    const UserStream* stream = find_user_stream(topic);
+    if (stream == nullptr) return make_api_error(ErrorCode::invalid_listen_key, "This listenKey does not exist.");
+    if (stream->error_) return tl::unexpected(*stream->error_);
   }
-  connection.topics = std::move(merged);
+  std::set<std::string> merged = connection->topics;
+  merged.insert(added.begin(), added.end());
+  if (merged.size() > max_topic_count) return make_limit_error();
+  connection->topics = std::move(merged);
+  for (const std::string& topic : added)
+    (is_market_topic(topic) ? market_subscribers_[topic] : find_user_stream(topic)->subscribers_).insert(connection);
   return {};
 }
 
-ApiResult<json::value> StreamHub::run_command(Connection& connection, const SocketRequest& command) {
+void StreamHub::unsubscribe(const ConnectionPtr& connection, const std::vector<std::string>& topics) {
+  const std::lock_guard lock(mutex_);
+  for (const std::string& topic : topics) {
+    if (connection->topics.erase(topic) == 0) continue;
+    if (const auto found = market_subscribers_.find(topic); found != market_subscribers_.end()) {
+      found->second.erase(connection);
+      if (found->second.empty()) market_subscribers_.erase(found);
+    } else if (UserStream* stream = find_user_stream(topic)) {
+      stream->subscribers_.erase(connection);
+    }
+  }
+}
+
+ApiResult<json::value> StreamHub::run_command(const ConnectionPtr& connection, const SocketRequest& command) {
   if (command.error) return tl::unexpected(*command.error);
   if (command.method == "LIST_SUBSCRIPTIONS") {
     const std::lock_guard lock(mutex_);
-    return json::array(connection.topics.begin(), connection.topics.end());
+    return json::array(connection->topics.begin(), connection->topics.end());
   }
   if (command.method != "SUBSCRIBE" && command.method != "UNSUBSCRIBE") {
     return make_api_error(ErrorCode::unsupported, "The method must be SUBSCRIBE, UNSUBSCRIBE or LIST_SUBSCRIPTIONS.");
@@ -129,52 +152,30 @@ ApiResult<json::value> StreamHub::run_command(Connection& connection, const Sock
   std::vector<std::string> topics;
   for (const json::value& name : *names) topics.emplace_back(name.get_string());
   if (command.method == "SUBSCRIBE") return subscribe(connection, topics).map([] { return json::value(); });
-  const std::lock_guard lock(mutex_);
-  for (const std::string& topic : topics) connection.topics.erase(topic);
+  unsubscribe(connection, topics);
   return json::value();
-}
-
-std::vector<StreamHub::ConnectionPtr> StreamHub::list_subscribers(const std::string& topic) const {
-  const std::lock_guard lock(mutex_);
-  std::vector<ConnectionPtr> subscribers;
-  for (const ConnectionPtr& connection : connections_) {
-    if (connection->topics.contains(topic)) subscribers.push_back(connection);
-  }
-  return subscribers;
 }
 
 std::set<std::string> StreamHub::list_market_topics() const {
   const std::lock_guard lock(mutex_);
   std::set<std::string> topics;
-  for (const ConnectionPtr& connection : connections_)
-    topics.insert(connection->topics.begin(), connection->topics.end());
-  topics.erase(listen_key_);
+  for (const auto& [topic, subscribers] : market_subscribers_) topics.insert(topic);
   return topics;
 }
 
-void StreamHub::close_user_connections() {
-  for (const ConnectionPtr& connection : list_subscribers(listen_key_)) connection->close();
-}
-
-bool StreamHub::has_user_connections() const {
-  const std::lock_guard lock(mutex_);
-  const auto is_subscribed = [&](const ConnectionPtr& connection) { return connection->topics.contains(listen_key_); };
-  return !user_stream_error_ && std::ranges::any_of(connections_, is_subscribed);
-}
-
-void StreamHub::set_user_stream_error(std::optional<ApiError> error) {
-  std::unique_lock lock(mutex_);
-  const bool is_new_error = error && !user_stream_error_;
-  user_stream_error_ = std::move(error);
-  lock.unlock();
-  if (is_new_error) runner_.post([this] { close_user_connections(); });
-}
-
 void StreamHub::publish(const std::string& topic, const json::value& event) {
+  std::unique_lock lock(mutex_);
+  const auto found = market_subscribers_.find(topic);
+  const Subscribers subscribers = found != market_subscribers_.end() ? found->second : Subscribers();
+  lock.unlock();
+  send_event(subscribers, topic, event);
+}
+
+void StreamHub::send_event(const Subscribers& subscribers, const std::string& topic, const json::value& event) {
   const std::string text = json::serialize(event);
-  for (const ConnectionPtr& connection : list_subscribers(topic)) {
+  for (const ConnectionPtr& connection : subscribers) {
     const std::vector<std::string>& types = connection->request.user_event_types;
-    if (topic == listen_key_ && !types.empty() &&
+    if (!types.empty() && !is_market_topic(topic) &&
         std::ranges::count(types, std::string_view(event.at("e").get_string())) == 0) {
       continue;
     }
@@ -184,17 +185,60 @@ void StreamHub::publish(const std::string& topic, const json::value& event) {
   }
 }
 
-void StreamHub::publish_changes(std::vector<AccountChange> account_changes, std::vector<OrderChange> order_changes,
+UserStream::UserStream(StreamHub& hub, std::string_view api_secret, TaskRunner& runner, const Clock& clock)
+    : hub_(hub),
+      listen_key_(to_hex(crypto::compute_tagged_hash("tuvalo/listen-key", to_bytes(api_secret)))),
+      runner_(runner),
+      clock_(clock) {}
+
+bool UserStream::add_to_hub() {
+  const std::lock_guard lock(hub_.mutex_);
+  return hub_.user_streams_.emplace(hash_listen_key(listen_key_), this).second;
+}
+
+void UserStream::remove_from_hub() {
+  std::unique_lock lock(hub_.mutex_);
+  hub_.user_streams_.erase(hash_listen_key(listen_key_));
+  const StreamHub::Subscribers subscribers = std::exchange(subscribers_, {});
+  lock.unlock();
+  for (const StreamHub::ConnectionPtr& connection : subscribers) connection->close();
+}
+
+StreamHub::Subscribers UserStream::copy_subscribers() const {
+  const std::lock_guard lock(hub_.mutex_);
+  return subscribers_;
+}
+
+void UserStream::close_user_connections() {
+  for (const StreamHub::ConnectionPtr& connection : copy_subscribers()) connection->close();
+}
+
+bool UserStream::has_user_connections() const {
+  const std::lock_guard lock(hub_.mutex_);
+  return !error_ && !subscribers_.empty();
+}
+
+void UserStream::set_user_stream_error(std::optional<ApiError> error) {
+  std::unique_lock lock(hub_.mutex_);
+  const bool is_new_error = error && !error_;
+  error_ = std::move(error);
+  lock.unlock();
+  if (is_new_error) runner_.post([this] { close_user_connections(); });
+}
+
+void UserStream::publish(const json::value& event) { StreamHub::send_event(copy_subscribers(), listen_key_, event); }
+
+void UserStream::publish_changes(std::vector<AccountChange> account_changes, std::vector<OrderChange> order_changes,
                                 MarketsPtr markets) {
   runner_.post(
       [this, accounts = std::move(account_changes), orders = std::move(order_changes), markets = std::move(markets)] {
         const uint64_t now_ms = clock_.get_wall_time_ms();
         for (const AccountChange& change : accounts)
-          publish(listen_key_, describe_account_change(change, *markets, now_ms));
+          publish(describe_account_change(change, *markets, now_ms));
         for (const OrderChange& change : orders) {
           const Market& market = markets->get_market(change.order.terms.market);
           for (json::object& event : describe_order_change(change, market, now_ms))
-            publish(listen_key_, std::move(event));
+            publish(std::move(event));
         }
       });
 }

@@ -9,6 +9,8 @@
 
 namespace tuvalo::gateway {
 
+class UserStream;
+
 // What the URL of a stream asks for.
 struct StreamRequest {
   bool is_combined = false;  // Each event is wrapped as {"stream", "data"}.
@@ -19,27 +21,18 @@ struct StreamRequest {
 // Reads /ws[/TOPIC..] and /stream, each also under /private, /market and /public. Returns nothing for another path.
 std::optional<StreamRequest> parse_stream_request(const net::HttpRequest& request);
 
-// Thread-safe.
+// Thread-safe. All accounts share it.
 class StreamHub {
  public:
-  // The key follows from `api_secret` and never expires, so a bot's connection resumes after a restart.
-  StreamHub(std::string_view api_secret, TaskRunner& runner, const Clock& clock);
-
-  const std::string& get_listen_key() const { return listen_key_; }
   [[nodiscard]] ApiResult<> accept(const StreamRequest& request, net::HttpResponder& responder);
-
-  bool has_user_connections() const;
-  void close_user_connections();
-  // An error closes the user stream, after the events published so far, and answers each new subscription to it.
-  void set_user_stream_error(std::optional<ApiError> error);
-  void publish_changes(std::vector<AccountChange> account_changes, std::vector<OrderChange> order_changes,
-                       MarketsPtr markets);
 
   // Those with a subscriber.
   std::set<std::string> list_market_topics() const;
   void publish(const std::string& topic, const json::value& event);
 
  private:
+  friend class UserStream;
+
   struct Connection {
     // Calls of send() and close() that precede set_socket() take effect then.
     void set_socket(std::shared_ptr<net::WebSocket> opened);
@@ -55,16 +48,52 @@ class StreamHub {
   };
   using ConnectionPtr = std::shared_ptr<Connection>;
 
-  ApiResult<> subscribe(Connection& connection, const std::vector<std::string>& topics);
-  ApiResult<json::value> run_command(Connection& connection, const SocketRequest& command);
-  std::vector<ConnectionPtr> list_subscribers(const std::string& topic) const;
+  using Subscribers = std::set<ConnectionPtr>;
 
+  ApiResult<> subscribe(const ConnectionPtr& connection, const std::vector<std::string>& topics);
+  void unsubscribe(const ConnectionPtr& connection, const std::vector<std::string>& topics);
+  ApiResult<json::value> run_command(const ConnectionPtr& connection, const SocketRequest& command);
+  // Needs `mutex_`. The lookup is by a hash, so its duration does not show a key's prefix.
+  UserStream* find_user_stream(const std::string& listen_key) const;
+  static void send_event(const Subscribers& subscribers, const std::string& topic, const json::value& event);
+
+  mutable std::mutex mutex_;
+  std::map<std::string, Subscribers> market_subscribers_;  // No set is empty.
+  std::map<crypto::Hash, UserStream*> user_streams_;
+};
+
+// One account's stream. Thread-safe.
+class UserStream {
+ public:
+  // The key follows from `api_secret` and never expires, so a bot's connection resumes after a restart.
+  UserStream(StreamHub& hub, std::string_view api_secret, TaskRunner& runner, const Clock& clock);
+
+  // Returns false if the hub has another stream with this listen key.
+  [[nodiscard]] bool add_to_hub();
+  // Also closes the stream's connections.
+  void remove_from_hub();
+
+  const std::string& get_listen_key() const { return listen_key_; }
+  bool has_user_connections() const;
+  void close_user_connections();
+  // An error closes the user stream, after the events published so far, and answers each new subscription to it.
+  void set_user_stream_error(std::optional<ApiError> error);
+  void publish_changes(std::vector<AccountChange> account_changes, std::vector<OrderChange> order_changes,
+                       MarketsPtr markets);
+  void publish(const json::value& event);
+
+ private:
+  friend class StreamHub;
+
+  StreamHub::Subscribers copy_subscribers() const;
+
+  StreamHub& hub_;
   std::string listen_key_;
   TaskRunner& runner_;
   const Clock& clock_;
-  mutable std::mutex mutex_;
-  std::vector<ConnectionPtr> connections_;
-  std::optional<ApiError> user_stream_error_ = ApiError{ErrorCode::unavailable, "The gateway is starting."};
+  // The hub's mutex guards these two.
+  StreamHub::Subscribers subscribers_;
+  std::optional<ApiError> error_ = ApiError{ErrorCode::unavailable, "The gateway is starting."};
 };
 
 }  // namespace tuvalo::gateway

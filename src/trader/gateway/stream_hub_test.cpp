@@ -27,22 +27,24 @@ struct UpgradeResponder final : net::HttpResponder {
 // The server has answered the handshake of a user stream, and has yet to call on_open.
 struct StreamHubTest : testing::Test {
   StreamHubTest() {
-    hub.set_user_stream_error(std::nullopt);
-    EXPECT_TRUE(hub.accept({.topics = {hub.get_listen_key()}}, responder));
+    EXPECT_TRUE(stream.add_to_hub());
+    stream.set_user_stream_error(std::nullopt);
+    EXPECT_TRUE(hub.accept({.topics = {stream.get_listen_key()}}, responder));
   }
 
   InlineRunner runner;
   net::SystemRuntime runtime;
-  StreamHub hub{"secret", runner, runtime.get_clock()};
+  StreamHub hub;
+  UserStream stream{hub, "secret", runner, runtime.get_clock()};
   UpgradeResponder responder;
 };
 
 TEST_F(StreamHubTest, AStreamMissesNeitherAnEventNorACloseDuringItsHandshake) {
-  EXPECT_TRUE(hub.has_user_connections());
-  hub.publish(hub.get_listen_key(), 1);
-  hub.set_user_stream_error(ApiError{ErrorCode::unavailable, "reloading"});
-  hub.set_user_stream_error(std::nullopt);
-  hub.publish(hub.get_listen_key(), 2);
+  EXPECT_TRUE(stream.has_user_connections());
+  stream.publish(1);
+  stream.set_user_stream_error(ApiError{ErrorCode::unavailable, "reloading"});
+  stream.set_user_stream_error(std::nullopt);
+  stream.publish(2);
   const auto socket = std::make_shared<RecordingSocket>();
   responder.handlers.on_open(socket);
   EXPECT_THAT(socket->calls, testing::ElementsAre("1", "close"));
@@ -50,7 +52,7 @@ TEST_F(StreamHubTest, AStreamMissesNeitherAnEventNorACloseDuringItsHandshake) {
 
 TEST_F(StreamHubTest, AFailedHandshakeLeavesNoSubscriber) {
   responder.handlers = {};
-  EXPECT_FALSE(hub.has_user_connections());
+  EXPECT_FALSE(stream.has_user_connections());
 }
 
 }  // namespace

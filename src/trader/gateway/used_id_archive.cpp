@@ -24,7 +24,8 @@ rocksdb::Options make_options() {
   table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(filter_bits_per_key));
   table.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
   table.partition_filters = table.cache_index_and_filter_blocks = true;
-  table.block_cache = rocksdb::NewLRUCache(cache_bytes);
+  static const std::shared_ptr<rocksdb::Cache> shared_cache = rocksdb::NewLRUCache(cache_bytes);
+  table.block_cache = shared_cache;
   rocksdb::Options options = storage::make_rocksdb_options();
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
   return options;

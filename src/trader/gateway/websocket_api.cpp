@@ -33,8 +33,8 @@ constexpr std::pair<std::string_view, std::string_view> routes_by_method[] = {
 
 class ApiSession {
  public:
-  ApiSession(Router& router, const Credentials& credentials, const Clock& clock)
-      : router_(router), credentials_(credentials), clock_(clock), connect_time_ms_(clock.get_wall_time_ms()) {}
+  ApiSession(Router& router, const Clock& clock)
+      : router_(router), clock_(clock), connect_time_ms_(clock.get_wall_time_ms()) {}
 
   void on_open(std::shared_ptr<net::WebSocket> socket) { socket_ = std::move(socket); }
 
@@ -56,15 +56,17 @@ class ApiSession {
     if (request.method.empty()) {
       return make_api_error(ErrorCode::malformed_parameter, "A request must be a JSON object with a 'method'.");
     }
+    if (account_ != nullptr && !account_->is_registered) account_ = nullptr;
     Parameters parameters;
     if (!request.parameters.is_null()) parameters = TUVALO_TRY(Parameters::parse_object(request.parameters));
     if (request.method.starts_with("session.")) TUVALO_TRY(check_known_parameters(parameters, {}));
     if (request.method == "session.logon") {
-      TUVALO_TRY(check_credentials(Access::signature, parameters));
+      ServedAccount* account = TUVALO_TRY(authenticate(Access::signature, parameters));
       TUVALO_TRY(check_timestamp(parameters, clock_.get_wall_time_ms()));
+      account_ = account;
       logon_time_ms_ = clock_.get_wall_time_ms();
     } else if (request.method == "session.logout") {
-      logon_time_ms_.reset();
+      account_ = nullptr;
     } else if (request.method != "session.status") {
       return start_route(request.method, std::move(parameters), reply);
     }
@@ -77,39 +79,42 @@ class ApiSession {
     if (entry == std::end(routes_by_method))
       return make_api_error(ErrorCode::unsupported, "The gateway has no such method.");
     const Route& route = *router_.find_route(entry->second);
-    if (route.access != Access::open && (!logon_time_ms_ || parameters.find("signature"))) {
-      TUVALO_TRY(check_credentials(route.access, parameters));
+    ServedAccount* account = account_;
+    if (account == nullptr || parameters.find("signature") ||
+        parameters.find("apiKey").value_or(account->credentials.api_key) != account->credentials.api_key) {
+      account = TUVALO_TRY(authenticate(route.access, parameters));
     }
     if (route.access == Access::signature) TUVALO_TRY(check_timestamp(parameters, clock_.get_wall_time_ms()));
-    router_.start(route, std::move(parameters), reply);
+    router_.start(route, account, std::move(parameters), reply);
     return {};
   }
 
-  ApiResult<> check_credentials(Access access, const Parameters& parameters) const {
-    TUVALO_TRY(check_api_key(parameters, credentials_));
-    return access == Access::signature ? check_signature(parameters, credentials_) : ApiResult<>();
+  ApiResult<ServedAccount*> authenticate(Access access, const Parameters& parameters) const {
+    ServedAccount* account = TUVALO_TRY(router_.find_account(access, parameters.find("apiKey"), "parameter 'apiKey'"));
+    if (access == Access::signature) TUVALO_TRY(check_signature(parameters, account->credentials));
+    return account;
   }
 
   json::object describe_session() const {
-    return {{"apiKey", logon_time_ms_ ? json::value(credentials_.api_key) : json::value()},
-            {"authorizedSince", logon_time_ms_ ? json::value(*logon_time_ms_) : json::value()},
+    return {{"apiKey", account_ != nullptr ? json::value(account_->credentials.api_key) : json::value()},
+            {"authorizedSince", account_ != nullptr ? json::value(logon_time_ms_) : json::value()},
             {"connectedSince", connect_time_ms_},
             {"returnRateLimits", false},
             {"serverTime", clock_.get_wall_time_ms()}};
   }
 
   Router& router_;
-  const Credentials& credentials_;
   const Clock& clock_;
   uint64_t connect_time_ms_;
-  std::optional<uint64_t> logon_time_ms_;
+  ServedAccount* account_ = nullptr;  // Of session.logon.
+  uint64_t logon_time_ms_ = 0;
   std::shared_ptr<net::WebSocket> socket_;
 };
 
 }  // namespace
 
-net::WebSocketHandlers make_websocket_api_handlers(Router& router, const Credentials& credentials, const Clock& clock) {
-  const auto session = std::make_shared<ApiSession>(router, credentials, clock);
+net::WebSocketHandlers make_websocket_api_handlers(Router& router, const Clock& clock) {
+  const auto session = std::make_shared<ApiSession>(router, clock);
   return {.on_open = [session](std::shared_ptr<net::WebSocket> socket) { session->on_open(std::move(socket)); },
           .on_message = [session](std::string_view message) { session->on_message(message); }};
 }

@@ -1,0 +1,70 @@
+#include "gateway/served_account.hpp"
+
+namespace tuvalo::gateway {
+namespace {
+
+crypto::Hash hash_api_key(std::string_view api_key) {
+  return crypto::compute_tagged_hash("tuvalo/api-key", to_bytes(api_key));
+}
+
+TaskRunner& select_runner(const std::vector<TaskRunner*>& runners, size_t index) {
+  return *runners[index % runners.size()];
+}
+
+AccountSettings make_settings(const Config& config) {
+  if (!config.accounts_directory) return {config.request_timeout};
+  return {config.request_timeout, config.max_account_action_rate, true};
+}
+
+}  // namespace
+
+ServedAccount::ServedAccount(const SharedServices& shared, const Config& config, size_t index,
+                             Credentials account_credentials, AccountIdentity account_identity,
+                             std::optional<crypto::ViewerKey> viewer_key, std::function<void()> on_ready,
+                             std::function<void(const Error&)> on_failure)
+    : credentials(std::move(account_credentials)),
+      identity(std::move(account_identity)),
+      lane{{shared.loop, shared.clock}, {shared.query_runner, shared.clock}, config.get_max_unanswered_count()},
+      stream_runner(shared.stream_runner, shared.clock),
+      statement_runner(select_runner(shared.statement_runners, index), shared.clock),
+      stream(shared.streams, credentials.api_secret, stream_runner, shared.clock),
+      statement(statement_runner, identity.chain_id, config.observer_url, std::move(viewer_key)),
+      service({shared.loop,
+               {storage::get_posix_file_system(), select_runner(shared.sync_runners, index), shared.compaction_runner},
+               shared.clock,
+               stream,
+               statement,
+               std::move(on_ready),
+               std::move(on_failure)},
+              make_settings(config)),
+      services{{shared.connection, lane.query_runner, shared.market_data}, service, stream, statement, identity} {}
+
+Result<> AccountRegistry::add(ServedAccount& account) {
+  const crypto::Hash key = hash_api_key(account.credentials.api_key);
+  const std::lock_guard lock(mutex_);
+  if (account_ids_.contains(account.identity.account)) return make_error("another key file is for the same account");
+  if (accounts_by_key_.contains(key)) return make_error("another account has the same api_key");
+  if (!account.stream.add_to_hub()) return make_error("another account has the same api_secret");
+  account_ids_.insert(account.identity.account);
+  accounts_by_key_.emplace(key, &account);
+  account.is_registered = true;
+  return {};
+}
+
+void AccountRegistry::remove(ServedAccount& account) {
+  const std::lock_guard lock(mutex_);
+  if (!account.is_registered.exchange(false)) return;
+  account_ids_.erase(account.identity.account);
+  accounts_by_key_.erase(hash_api_key(account.credentials.api_key));
+  account.stream.remove_from_hub();
+}
+
+ServedAccount* AccountRegistry::find_account(std::optional<std::string_view> api_key) const {
+  if (!api_key) return nullptr;
+  const crypto::Hash key = hash_api_key(*api_key);
+  const std::shared_lock lock(mutex_);
+  const auto found = accounts_by_key_.find(key);
+  return found != accounts_by_key_.end() ? found->second : nullptr;
+}
+
+}  // namespace tuvalo::gateway

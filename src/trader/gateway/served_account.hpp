@@ -1,0 +1,67 @@
+// Everything that belongs to one API key. A request reaches an account only through the registry, by that key.
+#pragma once
+
+#include <shared_mutex>
+
+#include "gateway/fair_runner.hpp"
+#include "gateway/page_routes.hpp"
+
+namespace tuvalo::gateway {
+
+// The threads' shares of one account, or of all requests without an API key.
+struct RequestLane {
+  FairRunner loop;
+  FairRunner query_runner;
+  size_t max_unanswered_count = SIZE_MAX;
+  std::atomic<size_t> unanswered_count = 0;
+};
+
+// What the accounts share. Each account gets one of the sync and statement runners.
+struct SharedServices {
+  net::Loop& loop;
+  const Clock& clock;
+  ChainConnection& connection;  // For the markets.
+  StreamHub& streams;
+  const MarketDataService& market_data;
+  TaskRunner& query_runner;
+  TaskRunner& stream_runner;
+  TaskRunner& compaction_runner;
+  std::vector<TaskRunner*> sync_runners;
+  std::vector<TaskRunner*> statement_runners;
+};
+
+// It lives until every thread has stopped, since tasks refer to it.
+struct ServedAccount {
+  // `on_ready` and `on_failure` are as in AccountEnvironment. `index` selects the runners.
+  ServedAccount(const SharedServices& shared, const Config& config, size_t index, Credentials account_credentials,
+                AccountIdentity account_identity, std::optional<crypto::ViewerKey> viewer_key,
+                std::function<void()> on_ready, std::function<void(const Error&)> on_failure);
+
+  const Credentials credentials;
+  const AccountIdentity identity;
+  RequestLane lane;
+  FairRunner stream_runner;
+  FairRunner statement_runner;
+  UserStream stream;
+  StatementService statement;
+  AccountService service;
+  Services services;
+  std::atomic<bool> is_registered = false;
+};
+
+// Thread-safe.
+class AccountRegistry {
+ public:
+  // Fails if another account has the same id, API key or API secret.
+  [[nodiscard]] Result<> add(ServedAccount& account);
+  void remove(ServedAccount& account);
+  // Null for an unknown key. The lookup is by a hash, so its duration does not show a key's prefix.
+  ServedAccount* find_account(std::optional<std::string_view> api_key) const;
+
+ private:
+  mutable std::shared_mutex mutex_;
+  std::map<crypto::Hash, ServedAccount*> accounts_by_key_;
+  std::set<protocol::AccountId> account_ids_;
+};
+
+}  // namespace tuvalo::gateway
