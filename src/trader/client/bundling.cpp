@@ -37,6 +37,13 @@ size_t count_bundled_actions(std::span<const QueuedAction> actions, const Bundli
   return max_count;
 }
 
+bool fits_one_bundle(std::span<const QueuedAction> actions) {
+  size_t slot_count = 0;
+  for (const QueuedAction& action : actions)
+    slot_count += protocol::count_slots({{}, protocol::AccountAction{{}, action.operation}});
+  return crypto::is_valid_slot_count(slot_count);
+}
+
 void move_cancels_first(std::span<QueuedAction> actions) {
   if (std::ranges::any_of(actions, [](const QueuedAction& action) { return action.options.requires_predecessor; }))
     return;

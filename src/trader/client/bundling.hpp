@@ -16,6 +16,8 @@ struct BundlingRules {
 // The length of the longest prefix of `actions`, which must not be empty, that may be one bundle.
 size_t count_bundled_actions(std::span<const QueuedAction> actions, const BundlingRules& rules);
 
+bool fits_one_bundle(std::span<const QueuedAction> actions);
+
 // Moves each CancelOrder to the front, so that separating cancels from alternating orders takes two bundles. The chain
 // keeps no such cancel behind other actions either. It stays if it is last or an earlier action names its order, and
 // nothing moves if an action requires its predecessor.

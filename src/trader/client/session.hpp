@@ -42,7 +42,7 @@ class Session final : public Client,
                       const SubmitOptions& options) override;
   SubmitResult register_account(const crypto::TraderKeys& keys, const SubmitOptions& options) override;
   Result<UnsignedBundle, SubmitError> prepare_bundle(const protocol::AccountId& account,
-                                                     std::span<const QueuedAction> actions) override;
+                                                     std::span<const QueuedAction> actions, bool is_atomic) override;
   SubmitResult submit_signed(const protocol::AccountId& account, crypto::SignedBundle bundle,
                              uint64_t first_tag) override;
   bool assign_stream_position(protocol::AccountAction& action, protocol::Expiry& expiry,

@@ -116,13 +116,11 @@ BatchResult Session::submit_batch(const AccountId& account, std::span<const prot
   const AccountIndex index = TUVALO_TRY(check_submission(account, options.expiry_blocks, operations.size()));
   std::vector<QueuedAction> actions;
   actions.reserve(operations.size());
-  size_t slot_count = 0;
   for (const protocol::AccountOperation& operation : operations) {
-    slot_count += protocol::count_slots({{}, protocol::AccountAction{account, operation}});
     const bool requires_predecessor = options.requires_predecessor && actions.empty();
     actions.push_back({operation, {options.first_tag + actions.size(), options.expiry_blocks, requires_predecessor}});
   }
-  if (!crypto::is_valid_slot_count(slot_count)) return tl::unexpected(SubmitError::invalid_bundle_size);
+  if (!fits_one_bundle(actions)) return tl::unexpected(SubmitError::invalid_bundle_size);
   bundle_account_actions(index);
   std::vector<protocol::OrderId> ids(operations.size());
   std::ranges::transform(add_actions(index, actions, options.is_atomic).orders, ids.begin(), &Order::id);
@@ -155,12 +153,12 @@ SubmitResult Session::register_account(const crypto::TraderKeys& keys, const Sub
 }
 
 Result<UnsignedBundle, SubmitError> Session::prepare_bundle(const AccountId& account,
-                                                            std::span<const QueuedAction> actions) {
-  if (actions.empty()) return tl::unexpected(SubmitError::invalid_bundle_size);
+                                                            std::span<const QueuedAction> actions, bool is_atomic) {
+  if (actions.empty() || (is_atomic && !fits_one_bundle(actions))) return tl::unexpected(SubmitError::invalid_bundle_size);
   const AccountIndex index = TUVALO_TRY(check_submission(account, actions.front().options.expiry_blocks, std::nullopt));
   bundle_account_actions(index);
-  actions = actions.first(count_bundled_actions(actions, get_bundling_rules(context_.accounts[index])));
-  const Bundle bundle = make_unsigned_bundle(index, encode_actions(index, actions, false));
+  if (!is_atomic) actions = actions.first(count_bundled_actions(actions, get_bundling_rules(context_.accounts[index])));
+  const Bundle bundle = make_unsigned_bundle(index, encode_actions(index, actions, is_atomic));
   UnsignedBundle prepared{std::move(bundle.contents->bundle), std::vector<protocol::OrderId>(actions.size())};
   std::ranges::transform(bundle.orders, prepared.ids.begin(), &Order::id);
   return prepared;

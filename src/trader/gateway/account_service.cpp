@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "client/bundling.hpp"
 #include "client/signing_batch.hpp"
 #include "exchange/limits.hpp"
 #include "gateway/refusals.hpp"
@@ -189,11 +190,11 @@ void AccountService::report_start_error(ErrorCode code, const Error& error) {
   refusal_ = ApiError{code, fmt::format("The account cannot start: {}.", error.message)};
 }
 
-ApiResult<> AccountService::take_action_credit(const protocol::TradingAction& action) {
+ApiResult<> AccountService::take_action_credit(size_t action_count, bool lowers_risk) {
   if (!settings_.max_action_rate) return {};
   const Instant now = environment_.clock.get_now();
-  const Instant end_time = std::max(credit_end_time_, now) + Duration(1s) / *settings_.max_action_rate;
-  if (end_time - now > (protocol::lowers_risk(action) ? 2 : 1) * action_burst_duration) {
+  const Instant end_time = std::max(credit_end_time_, now) + Duration(1s) * static_cast<int64_t>(action_count) / *settings_.max_action_rate;
+  if (end_time - now > (lowers_risk ? 2 : 1) * action_burst_duration) {
     return make_api_error(ErrorCode::too_many_requests,
                           "The account has exceeded max_account_action_rate, {} actions a second. Nothing was sent.",
                           *settings_.max_action_rate);
@@ -258,8 +259,7 @@ bool AccountService::is_ready_for(const protocol::PlaceOrder& order, bool is_nam
   return pending_settings_.get_dependency(order) != SettingsDependency::earlier;
 }
 
-ApiResult<> AccountService::submit(Submission submission, ProgressHandler on_progress) {
-  const protocol::TradingAction& action = submission.action;
+ApiResult<> AccountService::check_submission(const protocol::TradingAction& action) const {
   const client::ClientStatus status = get_status();
   const auto* order = std::get_if<protocol::PlaceOrder>(&action);
   if (status.state == client::ClientState::stalled && order != nullptr && !order->reduce_only) {
@@ -279,7 +279,47 @@ ApiResult<> AccountService::submit(Submission submission, ProgressHandler on_pro
     return make_api_error(ErrorCode::overloaded, "{} actions await their outcome. Nothing was sent.",
                           max_unresolved_action_count);
   }
-  TUVALO_TRY(take_action_credit(action));
+  return {};
+}
+
+ApiResult<> AccountService::submit(Submission submission, ProgressHandler on_progress) {
+  TUVALO_TRY(check_submission(submission.action));
+  TUVALO_TRY(take_action_credit(1, protocol::lowers_risk(submission.action)));
+  add_submission(std::move(submission), std::move(on_progress));
+  return {};
+}
+
+ApiResult<> AccountService::submit_atomic(std::vector<std::pair<Submission, ProgressHandler>> submissions) {
+  std::vector<client::QueuedAction> actions;
+  bool must_wait =
+      !requests_.is_empty() || unsynced_order_heights_.size() + submissions.size() > max_unsynced_order_count;
+  for (const auto& [submission, on_progress] : submissions) {
+    TUVALO_TRY(check_submission(submission.action));
+    actions.push_back({submission.action});
+    if (const auto* order = std::get_if<protocol::PlaceOrder>(&submission.action)) {
+      must_wait = must_wait || !is_ready_for(*order, false) ||
+                  pending_settings_.get_dependency(*order) != SettingsDependency::none;
+    }
+  }
+  if (!client::fits_one_bundle(actions)) {
+    return make_api_error(ErrorCode::invalid_parameter, "The {} actions exceed the {} slots of a bundle.",
+                          actions.size(), crypto::max_bundle_slot_count);
+  }
+  if (must_wait) {
+    return make_api_error(ErrorCode::unavailable,
+                          "The batch would have to wait for a change of settings, a sync of the journal, a fetch of "
+                          "missed updates or a blocked client order id. Nothing was sent; send it again.");
+  }
+  TUVALO_TRY(take_action_credit(actions.size(), false));
+  send_actions();
+  for (auto& [submission, on_progress] : submissions) add_submission(std::move(submission), std::move(on_progress));
+  send_actions(true);
+  return {};
+}
+
+void AccountService::add_submission(Submission submission, ProgressHandler on_progress) {
+  const protocol::TradingAction& action = submission.action;
+  const auto* order = std::get_if<protocol::PlaceOrder>(&action);
   const uint64_t time_us = get_time_us();
   const bool requires_predecessor =
       order != nullptr && pending_settings_.get_dependency(*order) == SettingsDependency::predecessor;
@@ -291,20 +331,19 @@ ApiResult<> AccountService::submit(Submission submission, ProgressHandler on_pro
   waiters_.emplace_hint(waiters_.end(), tag,
                         Waiter{environment_.clock.get_now() + request_timeout_, submission.market,
                                submission.reply_stage, submission.changed_order_id, std::move(on_progress)});
-  if (order != nullptr) unsynced_order_heights_.push_back(status.height);
-  return {};
+  if (order != nullptr) unsynced_order_heights_.push_back(get_status().height);
 }
 
 // The actions of one pass of the loop share a bundle and a write. Call it before any other use of the journal, whose
 // records must have the order in which the store applied them.
-void AccountService::send_actions() {
+void AccountService::send_actions(bool is_atomic) {
   if (unsent_actions_.empty()) return;
   const std::vector<client::QueuedAction> actions = std::exchange(unsent_actions_, {});
   std::vector<BundleSent::Entry> entries = std::exchange(unsent_entries_, {});
   std::vector<Record> records;
   client::SigningBatch batch;
   for (size_t index = 0; index < actions.size();) {
-    client::UnsignedBundle prepared = connection_->get_client().prepare_bundle(account_, std::span(actions).subspan(index)).value();
+    client::UnsignedBundle prepared = connection_->get_client().prepare_bundle(account_, std::span(actions).subspan(index), is_atomic).value();
     const auto bundle = std::make_shared<crypto::SignedBundle>(std::move(prepared.bundle));
     batch.add(*key_, prepared.ids.front(), bundle->signature);
     BundleSent record{bundle, {}};
@@ -312,6 +351,7 @@ void AccountService::send_actions() {
     records.emplace_back(std::move(record));
   }
   batch.sign_all();
+  sent_bundle_count_ += records.size();
   for (const Record& record : records) {
     store_.apply(record);
     journal_.append(encode(record));

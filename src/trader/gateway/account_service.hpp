@@ -116,6 +116,11 @@ class AccountService final : private AccountListener {
   PendingSettings& get_pending_settings() { return pending_settings_; }
   // Call it from an enqueued request, except to cancel a known order. Unless it fails, it calls `on_progress` once.
   [[nodiscard]] ApiResult<> submit(Submission submission, ProgressHandler on_progress);
+  // Sends cancels followed by post-only orders as one atomic bundle, or fails and sends nothing. It never waits, and
+  // fails where a single order would wait. The orders get consecutive ids from OrderStore::get_next_order_id().
+  [[nodiscard]] ApiResult<> submit_atomic(std::vector<std::pair<Submission, ProgressHandler>> submissions);
+  // Since the account was opened.
+  uint64_t get_sent_bundle_count() const { return sent_bundle_count_; }
 
   // Each of these calls `on_done` once its condition holds, or with an error after the request timeout.
   // The order is no longer pending, and no reload is about to say more about it.
@@ -194,7 +199,7 @@ class AccountService final : private AccountListener {
   void set_timer(Duration delay);
   void end_idle_period();
   bool has_pending_work() const;
-  [[nodiscard]] ApiResult<> take_action_credit(const protocol::TradingAction& action);
+  [[nodiscard]] ApiResult<> take_action_credit(size_t action_count, bool lowers_risk);
   void complete(uint64_t tag, const ApiResult<Progress>& progress);
   void complete_before_outcome(uint64_t tag, ReplyStage stage);
   void wait_for_condition(std::function<bool()> is_satisfied, std::function<void(bool)> on_end);
@@ -208,7 +213,9 @@ class AccountService final : private AccountListener {
   void publish_order_changes(std::vector<OrderChange> changes);
   void publish_durable_changes();
   void publish_account_changes(std::vector<AccountChange> changes);
-  void send_actions();
+  [[nodiscard]] ApiResult<> check_submission(const protocol::TradingAction& action) const;
+  void add_submission(Submission submission, ProgressHandler on_progress);
+  void send_actions(bool is_atomic = false);
   void fail_unsent_bundle(const BundleSent& record, uint64_t first_tag);
   void sync_journal();
   void start_account_read(const AccountHandler& on_read);
@@ -242,6 +249,7 @@ class AccountService final : private AccountListener {
   bool is_archiving_ = false;
   std::optional<ApiError> refusal_;  // Why the service has failed, or is not ready.
   uint64_t timer_number_ = 0;
+  uint64_t sent_bundle_count_ = 0;
   Instant activity_time_;
   Instant credit_end_time_;  // At the maximum rate, the actions so far would last until then.
   uint64_t invalidation_count_ = 0;

@@ -29,6 +29,7 @@ TEST_F(ConfigTest, NamesWhatIsWrong) {
   EXPECT_EQ(read(genesis).value().key_file, directory.get_path() / "trade.key");
   EXPECT_THAT(read("").error().message, HasSubstr("expected genesis_file"));
   EXPECT_THAT(read(genesis + "listen = '0.0.0.0:8470'").error().message, HasSubstr("expected a loopback address"));
+  EXPECT_THAT(read(genesis + "accounts_directory = 'keys'").error().message, HasSubstr("either key_file or"));
   EXPECT_THAT(read(genesis + "listn = ''").error().message, HasSubstr("listn"));
 }
 

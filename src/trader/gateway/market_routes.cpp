@@ -172,6 +172,7 @@ Route make_status_route() {
     status["state"] = services.account.get_state_name();
     status["needs_outage_acknowledgement"] = services.account.needs_outage_acknowledgement();
     status["has_missing_orders"] = has_missing_orders(services.account.get_store());
+    status["sent_bundle_count"] = services.account.get_sent_bundle_count();
     return status;
   });
   return route;

@@ -127,6 +127,13 @@ bool is_refusal_likely(const protocol::PlaceOrder& order, const protocol::Market
 
 std::string generate_order_name() { return "order_" + to_hex(crypto::get_system_random().generate_bytes<12>()); }
 
+ProgressHandler make_order_handler(AccountService& account, LocalOrderId id, Describe describe, const Reply& reply) {
+  return [&account, id, describe, reply](const ApiResult<Progress>& progress) {
+    if (!progress) return reply(tl::unexpected(progress.error()));
+    reply_with_order(account, id, describe, reply);
+  };
+}
+
 ApiResult<> submit_order(AccountService& account, OrderRequest request, std::optional<LocalOrderId> queued_id,
                          Describe describe, const Reply& reply) {
   const protocol::PlaceOrder& order = request.order;
@@ -142,10 +149,7 @@ ApiResult<> submit_order(AccountService& account, OrderRequest request, std::opt
   const bool is_doubtful = is_refusal_likely(order, account.get_markets()->get_market(order.market).status);
   const ReplyStage reply_stage = is_doubtful ? ReplyStage::saved : request.reply_stage;
   return account.submit({order, order.market, reply_stage, std::move(request.name)},
-                        [&account, id, describe, reply](const ApiResult<Progress>& progress) {
-                          if (!progress) return reply(tl::unexpected(progress.error()));
-                          reply_with_order(account, id, describe, reply);
-                        });
+make_order_handler(account, id, describe, reply));
 }
 
 void enqueue_order(AccountService& account, const OrderRequest& request, Describe describe, const Reply& reply) {
@@ -184,14 +188,19 @@ void enqueue_order(AccountService& account, const OrderRequest& request, Describ
   }
 }
 
-ApiResult<> place_order(AccountService& account, const Parameters& parameters, Describe describe, const Reply& reply) {
-  OrderRequest request = TUVALO_TRY(parse_order_request(parameters, *account.get_markets()));
-  if (describe == describe_algo_order && request.order.trigger == protocol::TriggerType::none) {
-    return make_api_error(ErrorCode::invalid_order_type, "An algo order needs a stop or take-profit type.");
-  }
+ApiResult<OrderRequest> parse_named_order(const Parameters& parameters, const Markets& markets) {
+  OrderRequest request = TUVALO_TRY(parse_order_request(parameters, markets));
   request.is_name_generated = request.name.empty();
   if (request.is_name_generated) request.name = generate_order_name();
   request.order.client_order_id = derive_chain_order_id(request.name);
+  return request;
+}
+
+ApiResult<> place_order(AccountService& account, const Parameters& parameters, Describe describe, const Reply& reply) {
+  const OrderRequest request = TUVALO_TRY(parse_named_order(parameters, *account.get_markets()));
+  if (describe == describe_algo_order && request.order.trigger == protocol::TriggerType::none) {
+    return make_api_error(ErrorCode::invalid_order_type, "An algo order needs a stop or take-profit type.");
+  }
   enqueue_order(account, request, describe, reply);
   return {};
 }
@@ -235,8 +244,8 @@ void answer_refused_cancel(AccountService& account, const OrderChangeRequest& re
   });
 }
 
-ApiResult<> change_order(AccountService& account, const OrderChangeRequest& request, const Reply& reply) {
-  return account.submit(request.submission, [=, &account](const ApiResult<Progress>& progress) {
+ProgressHandler make_change_handler(AccountService& account, const OrderChangeRequest& request, const Reply& reply) {
+  return [=, &account](const ApiResult<Progress>& progress) {
     const LocalOrderId id = request.get_order_id();
     if (progress == Progress::executed) {
       return account.wait_for_outcome(id, [=, &account](const ApiResult<>& /*settled*/) {
@@ -252,7 +261,11 @@ ApiResult<> change_order(AccountService& account, const OrderChangeRequest& requ
       return answer_refused_cancel(account, request, progress.error(), reply);
     }
     reply(tl::unexpected(progress.error()));
-  });
+  };
+}
+
+ApiResult<> change_order(AccountService& account, const OrderChangeRequest& request, const Reply& reply) {
+  return account.submit(request.submission, make_change_handler(account, request, reply));
 }
 
 // Fails for an order that is known to have ended.
@@ -370,30 +383,118 @@ ApiResult<ReplyBody> make_batch_result(std::vector<ReplyBody> results, size_t un
   return tl::unexpected(std::move(error));
 }
 
-// Replies with one order or error per element, in their order. The request's newOrderRespType overrides the elements'.
-void run_batch(AccountService& account, const Parameters& request, json::array elements, OrderHandler handler,
-               ParameterNames element_names, const Reply& reply) {
+// One Reply for each element. Once all have been called, `reply` gets their results in that order.
+std::vector<Reply> split_reply(const Reply& reply, size_t element_count) {
   struct Batch {
+    Reply reply;
     std::vector<ReplyBody> results;
     size_t missing_count = 0;
     size_t unknown_count = 0;
   };
-  const auto batch = std::make_shared<Batch>(Batch{std::vector<ReplyBody>(elements.size()), elements.size()});
-  const std::optional<std::string_view> response_type = request.find("newOrderRespType");
-  for (size_t index = 0; index < elements.size(); ++index) {
-    const Reply store_result = [batch, index, reply](ApiResult<ReplyBody> result) {
+  const auto batch = std::make_shared<Batch>(Batch{reply, std::vector<ReplyBody>(element_count), element_count});
+  std::vector<Reply> replies;
+  replies.reserve(element_count);
+  for (size_t index = 0; index < element_count; ++index) {
+    replies.emplace_back([batch, index](ApiResult<ReplyBody> result) {
       if (!result && result.error().code == ErrorCode::outcome_unknown) ++batch->unknown_count;
       batch->results[index] = result ? std::move(*result) : describe_error(result.error());
-      if (--batch->missing_count == 0) reply(make_batch_result(std::move(batch->results), batch->unknown_count));
-    };
-    if (response_type && elements[index].is_object()) elements[index].get_object()["newOrderRespType"] = *response_type;
-    const ApiResult<> started = Parameters::parse_object(elements[index]).and_then([&](const Parameters& parameters) {
-      return check_known_parameters(parameters, element_names).and_then([&] {
-        return handler(account, parameters, describe_order, store_result);
-      });
+      if (--batch->missing_count == 0) batch->reply(make_batch_result(std::move(batch->results), batch->unknown_count));
     });
-    if (!started) store_result(tl::unexpected(started.error()));
   }
+  return replies;
+}
+
+ApiResult<Parameters> parse_element(const json::value& element, ParameterNames names) {
+  Parameters parameters = TUVALO_TRY(Parameters::parse_object(element));
+  TUVALO_TRY(check_known_parameters(parameters, names));
+  return parameters;
+}
+
+// Replies with one order or error per element, in their order. The request's newOrderRespType overrides the elements'.
+void run_batch(AccountService& account, const Parameters& request, json::array elements, OrderHandler handler,
+               ParameterNames element_names, const Reply& reply) {
+  const std::vector<Reply> replies = split_reply(reply, elements.size());
+  const std::optional<std::string_view> response_type = request.find("newOrderRespType");
+  for (size_t index = 0; index < elements.size(); ++index) {
+    if (response_type && elements[index].is_object()) elements[index].get_object()["newOrderRespType"] = *response_type;
+    const ApiResult<> started = parse_element(elements[index], element_names).and_then([&](const Parameters& parameters) {
+      return handler(account, parameters, describe_order, replies[index]);
+    });
+    if (!started) replies[index](tl::unexpected(started.error()));
+  }
+}
+
+// Calls `parse` with each element of the array `name`. An error names the element.
+template <class Element, class Parse>
+ApiResult<std::vector<Element>> parse_atomic_elements(const Parameters& request, std::string_view name,
+                                                      std::string_view element_route_name, const Parse& parse) {
+  std::vector<Element> elements;
+  for (const json::value& value : TUVALO_TRY(request.get_array(name, crypto::max_bundle_slot_count))) {
+    ApiResult<Element> element = parse_element(value, find_parameter_names(element_route_name)).and_then(parse);
+    if (!element) {
+      return make_api_error(element.error().code, "{}[{}]: {} Nothing was sent.", name, elements.size(),
+                            element.error().message);
+    }
+    elements.push_back(std::move(*element));
+  }
+  return elements;
+}
+
+ApiResult<std::vector<OrderRequest>> parse_atomic_orders(const Parameters& request, const Markets& markets) {
+  std::set<std::string> names;
+  const auto parse = [&](const Parameters& parameters) -> ApiResult<OrderRequest> {
+    OrderRequest order = TUVALO_TRY(parse_named_order(parameters, markets));
+    if (!protocol::is_passive(order.order))
+      return make_api_error(ErrorCode::invalid_parameter, "An atomic batch takes only LIMIT orders with GTX.");
+    if (!names.insert(order.name).second)
+      return make_api_error(ErrorCode::invalid_parameter, "An earlier element has the same client order id.");
+    return order;
+  };
+  return parse_atomic_elements<OrderRequest>(request, "batchOrders", "POST /fapi/v1/order", parse);
+}
+
+// An order that has ended is cancelled all the same, so the result does not depend on when the gateway learned that.
+ApiResult<std::vector<LocalOrderId>> parse_atomic_cancels(AccountService& account, const Parameters& request) {
+  if (!request.find("cancelOrders")) return std::vector<LocalOrderId>();
+  const auto parse = [&](const Parameters& parameters) -> ApiResult<LocalOrderId> {
+    // -2011 would also say that no such order can appear, which needs a wait.
+    return TUVALO_TRY(find_order(account, parameters, ErrorCode::invalid_parameter))->id;
+  };
+  return parse_atomic_elements<LocalOrderId>(request, "cancelOrders", "DELETE /fapi/v1/order", parse);
+}
+
+// Replies with the results of the cancels, and then those of the orders.
+ApiResult<> run_atomic_batch(AccountService& account, const Parameters& request, const Reply& reply) {
+  std::vector<OrderRequest> orders = TUVALO_TRY(parse_atomic_orders(request, *account.get_markets()));
+  ReplyStage stage = TUVALO_TRY(parse_reply_stage(request, ReplyStage::saved));
+  for (const OrderRequest& order : orders) {
+    const Order* earlier = TUVALO_TRY(account.resolve_order_name(order.name, ErrorCode::duplicate_client_order_id));
+    if (earlier != nullptr && !earlier->had_no_effect()) {
+      refuse_duplicate(account, earlier->id, reply);
+      return {};
+    }
+    if (!order.is_name_generated) TUVALO_TRY(account.check_unused_names());
+    if (is_refusal_likely(order.order, account.get_markets()->get_market(order.order.market).status))
+      stage = ReplyStage::saved;
+  }
+  const std::vector<LocalOrderId> cancelled_ids = TUVALO_TRY(parse_atomic_cancels(account, request));
+  const OrderStore& store = account.get_store();
+  if (std::ranges::any_of(cancelled_ids, [&](LocalOrderId id) { return store.find_order(id)->has_ended(); }))
+    stage = ReplyStage::saved;
+
+  const std::vector<Reply> replies = split_reply(reply, cancelled_ids.size() + orders.size());
+  std::vector<std::pair<Submission, ProgressHandler>> submissions;
+  for (const LocalOrderId id : cancelled_ids) {
+    const protocol::PlaceOrder& terms = store.find_order(id)->terms;
+    const Submission cancel{protocol::CancelOrder{terms.client_order_id, terms.market}, terms.market, stage, {}, id};
+    submissions.emplace_back(cancel, make_change_handler(account, {cancel, describe_order}, replies[submissions.size()]));
+  }
+  LocalOrderId next_id = store.get_next_order_id();
+  for (OrderRequest& order : orders) {
+    submissions.emplace_back(Submission{order.order, order.order.market, stage, std::move(order.name)},
+                             make_order_handler(account, next_id++, describe_order, replies[submissions.size()]));
+  }
+  return account.submit_atomic(std::move(submissions));
 }
 
 // Each element takes the parameters of the route `element_route_name`.
@@ -403,6 +504,13 @@ Route make_batch_route(OrderHandler handler, std::string_view element_route_name
                       handler, find_parameter_names(element_route_name), reply);
             return {};
           }};
+}
+
+ApiResult<> place_batch(Services& services, const Parameters& parameters, const Reply& reply) {
+  if (TUVALO_TRY(parameters.get_flag("atomic"))) return run_atomic_batch(services.account, parameters, reply);
+  if (parameters.find("cancelOrders"))
+    return make_api_error(ErrorCode::invalid_parameter, "Parameter 'cancelOrders' needs atomic=true.");
+  return make_batch_route(place_order, "POST /fapi/v1/order").handler(services, parameters, reply);
 }
 
 ApiResult<> cancel_batch(Services& services, const Parameters& parameters, const Reply& reply) {
@@ -451,7 +559,7 @@ void add_order_routes(Routes& routes) {
       {"DELETE /fapi/v1/order", make_order_route(cancel_order, describe_order)},
       {"GET /fapi/v1/openOrder", require_synchronization(make_order_route(get_open_order, describe_order))},
       {"POST /fapi/v1/order/test", {Access::signature, make_query_handler(test_order)}},
-      {"POST /fapi/v1/batchOrders", make_batch_route(place_order, "POST /fapi/v1/order")},
+      {"POST /fapi/v1/batchOrders", {Access::signature, place_batch}},
       {"PUT /fapi/v1/batchOrders", make_batch_route(modify_order, "PUT /fapi/v1/order")},
       {"DELETE /fapi/v1/batchOrders", {Access::signature, cancel_batch}},
       {"DELETE /fapi/v1/allOpenOrders", make_cancel_all_route(protocol::CancelScope::resting)},

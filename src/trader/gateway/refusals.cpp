@@ -71,6 +71,7 @@ constexpr RefusalRule rules[] = {
     {ActionRefusal::too_many_streams, ErrorCode::unavailable, "The account has too many active clients."},
     {ActionRefusal::predecessor_failed, ErrorCode::order_rejected,
      "The change of leverage or margin type before the order did not take effect."},
+    {ActionRefusal::bundle_failed, ErrorCode::order_rejected, "Another element of its atomic batch failed."},
     {ActionRefusal::not_registered, ErrorCode::not_authorized, "The account is not registered."},
     {ActionRefusal::unauthorized_key, ErrorCode::not_authorized, "The gateway's key is revoked or expired."},
 };
