@@ -152,7 +152,14 @@ it("waits for a key's authorization, and goes on after its revocation", async ()
   const accountKeyPath = join(shared.directory, "carol-account.key");
   await runTuvalo("devnet", "trader-key", "--dir", shared.devnetDirectory, "--trader", 2, "--output", accountKeyPath);
   const [accountId] = (await runTuvalo("key", "show", "--key-file", accountKeyPath)).match(/tuvalo1\w+/);
-  const created = await runTuvalo("key", "create-trade-key", "--account", accountId, "--output", shared.getKeyPath("carol"));
+  const created = await runTuvalo(
+    "key",
+    "create-trade-key",
+    "--account",
+    accountId,
+    "--output",
+    shared.getKeyPath("carol"),
+  );
   const options = ["--devnet", shared.devnetDirectory, "--trader", 2, "--public-key", created.match(/[0-9a-f]{64}/)[0]];
   const carol = await shared.readAccount("carol");
   const isRefused = async () => /revoked/.test((await carol.call("GET", "/fapi/v1/openOrders")).msg);

@@ -42,7 +42,11 @@ it("sends a batch of orders, of modifies or of cancels as one bundle", async () 
   const names = makeNames("plain", 128);
   const requests = [
     ["POST", { batchOrders: JSON.stringify(names.map((name) => makeQuote(name))) }, "NEW"],
-    ["PUT", { batchOrders: JSON.stringify(names.map((name) => ({ ...BID, origClientOrderId: name, price: "98000" }))) }, "NEW"],
+    [
+      "PUT",
+      { batchOrders: JSON.stringify(names.map((name) => ({ ...BID, origClientOrderId: name, price: "98000" }))) },
+      "NEW",
+    ],
     ["DELETE", { symbol: BID.symbol, origClientOrderIdList: JSON.stringify(names) }, "CANCELED"],
   ];
   for (const [method, parameters, status] of requests) {
@@ -55,7 +59,10 @@ it("sends a batch of orders, of modifies or of cancels as one bundle", async () 
 
 it("replaces a ladder in one bundle, and refuses the retry", async () => {
   const [first, second] = [makeNames("first", 64), makeNames("second", 64)];
-  await replaceOrders([], first.map((name) => makeQuote(name)));
+  await replaceOrders(
+    [],
+    first.map((name) => makeQuote(name)),
+  );
   const bundleCount = await getBundleCount();
   const quotes = second.map((name) => makeQuote(name));
   const reply = await replaceOrders(first, quotes);

@@ -73,7 +73,16 @@ async function sendLoad(accounts) {
   return { p50Ms: getQuantile(0.5), p99Ms: getQuantile(0.99), errorCount };
 }
 
-const devnet = await Devnet.start("--validators", 4, "--traders", accountCount, "--markets", 2, "--proof-profile", "none");
+const devnet = await Devnet.start(
+  "--validators",
+  4,
+  "--traders",
+  accountCount,
+  "--markets",
+  2,
+  "--proof-profile",
+  "none",
+);
 const shared = await SharedGateway.create(devnet);
 try {
   const names = Array.from({ length: accountCount }, (_, index) => `trader-${index}`);

@@ -49,7 +49,9 @@ function describeStatus(status, serverName) {
  */
 export async function watchChainStatus(target, serverName, onStatus, getHeaders = () => ({})) {
   /** @type {ChainStatus | ReplyError | undefined} */
-  const status = await fetchJson(target, { headers: getHeaders() }, 2000).catch((error) => (error instanceof ReplyError ? error : undefined));
+  const status = await fetchJson(target, { headers: getHeaders() }, 2000).catch((error) =>
+    error instanceof ReplyError ? error : undefined,
+  );
   setTimeout(watchChainStatus, pollIntervalMs, target, serverName, onStatus, getHeaders);
   const [severity, label, explanation] = describeStatus(status, serverName);
   document.title = explanation ? `${label} · ${pageTitle}` : pageTitle;

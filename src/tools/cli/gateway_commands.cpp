@@ -14,7 +14,8 @@ Result<> serve_gateway(const gateway::Config& config) {
   options.on_ready = [&](const net::Address& address, const gateway::Credentials* credentials) {
     if (credentials == nullptr) {
       std::cout << "each account's API key and secret are in "
-                << (config.data_directory / "accounts/NAME/credentials.toml").string() << '\n' << std::flush;
+                << (config.data_directory / "accounts/NAME/credentials.toml").string() << '\n'
+                << std::flush;
       return;
     }
     std::cout << "the API key and secret are in " << (config.data_directory / "credentials.toml").string() << '\n';

@@ -61,7 +61,8 @@ class Client {
   // enqueue() would put in one bundle. Sign the result and pass it to submit_signed(). Their tags are unused.
   // With `is_atomic` it takes all of them, as BatchOptions::is_atomic says, and fails if they exceed 128 slots.
   [[nodiscard]] virtual Result<UnsignedBundle, SubmitError> prepare_bundle(const protocol::AccountId& account,
-                                                                           std::span<const QueuedAction> actions, bool is_atomic = false) = 0;
+                                                                           std::span<const QueuedAction> actions,
+                                                                           bool is_atomic = false) = 0;
   // For a bundle that the program signed itself, and has never sent before. Each action's tag is `first_tag` plus its
   // index. Returns the id of the first.
   [[nodiscard]] virtual SubmitResult submit_signed(const protocol::AccountId& account, crypto::SignedBundle bundle,

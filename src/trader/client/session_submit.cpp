@@ -154,7 +154,8 @@ SubmitResult Session::register_account(const crypto::TraderKeys& keys, const Sub
 
 Result<UnsignedBundle, SubmitError> Session::prepare_bundle(const AccountId& account,
                                                             std::span<const QueuedAction> actions, bool is_atomic) {
-  if (actions.empty() || (is_atomic && !fits_one_bundle(actions))) return tl::unexpected(SubmitError::invalid_bundle_size);
+  if (actions.empty() || (is_atomic && !fits_one_bundle(actions)))
+    return tl::unexpected(SubmitError::invalid_bundle_size);
   const AccountIndex index = TUVALO_TRY(check_submission(account, actions.front().options.expiry_blocks, std::nullopt));
   bundle_account_actions(index);
   if (!is_atomic) actions = actions.first(count_bundled_actions(actions, get_bundling_rules(context_.accounts[index])));

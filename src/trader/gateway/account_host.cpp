@@ -89,8 +89,8 @@ void AccountHost::attach_account(ServedAccount& account) {
     if (connection->can_attach(id)) return account.service.attach(*connection);
   }
   if (extra_connections_.size() == max_extra_connection_count) {
-    return account.service.fail(
-        {fmt::format("the account was loaded {} times in this run; restart the gateway", max_extra_connection_count + 1)});
+    return account.service.fail({fmt::format("the account was loaded {} times in this run; restart the gateway",
+                                             max_extra_connection_count + 1)});
   }
   account.service.attach(*extra_connections_.emplace_back(create_connection_()));
 }

@@ -31,7 +31,7 @@ class AccountHost {
  private:
   struct KeyFileEntry {
     std::filesystem::file_time_type write_time;
-    ServedAccount* account = nullptr;  // Null if it could not be registered, or was closed.
+    ServedAccount* account = nullptr;   // Null if it could not be registered, or was closed.
     std::atomic<bool> is_busy = false;  // It is being opened or closed, and only that task may use `account`.
   };
 

@@ -112,7 +112,7 @@ Result<> AccountService::stop() {
 }
 
 Result<> AccountService::open_journal(const Path& directory, const crypto::SecretKey& key,
- const protocol::ChainId& chain_id) {
+                                      const protocol::ChainId& chain_id) {
   TUVALO_TRY(journal_.open(directory, store_, key));
   const GatewayStarted previous = store_.get_identity().value_or(GatewayStarted{chain_id, account_});
   if (previous.chain_id != chain_id || previous.account != account_) {
@@ -193,7 +193,8 @@ void AccountService::report_start_error(ErrorCode code, const Error& error) {
 ApiResult<> AccountService::take_action_credit(size_t action_count, bool lowers_risk) {
   if (!settings_.max_action_rate) return {};
   const Instant now = environment_.clock.get_now();
-  const Instant end_time = std::max(credit_end_time_, now) + Duration(1s) * static_cast<int64_t>(action_count) / *settings_.max_action_rate;
+  const Instant end_time =
+      std::max(credit_end_time_, now) + Duration(1s) * static_cast<int64_t>(action_count) / *settings_.max_action_rate;
   if (end_time - now > (lowers_risk ? 2 : 1) * action_burst_duration) {
     return make_api_error(ErrorCode::too_many_requests,
                           "The account has exceeded max_account_action_rate, {} actions a second. Nothing was sent.",
@@ -343,7 +344,8 @@ void AccountService::send_actions(bool is_atomic) {
   std::vector<Record> records;
   client::SigningBatch batch;
   for (size_t index = 0; index < actions.size();) {
-    client::UnsignedBundle prepared = connection_->get_client().prepare_bundle(account_, std::span(actions).subspan(index), is_atomic).value();
+    client::UnsignedBundle prepared =
+        connection_->get_client().prepare_bundle(account_, std::span(actions).subspan(index), is_atomic).value();
     const auto bundle = std::make_shared<crypto::SignedBundle>(std::move(prepared.bundle));
     batch.add(*key_, prepared.ids.front(), bundle->signature);
     BundleSent record{bundle, {}};
@@ -415,7 +417,8 @@ void AccountService::wait_for_condition(std::function<bool()> is_satisfied, std:
 void AccountService::complete_condition_waiters() {
   const Instant now = environment_.clock.get_now();
   for (ConditionWaiter& waiter : std::exchange(condition_waiters_, {})) {
-    if (const bool is_satisfied = !is_closed_ && waiter.is_satisfied(); is_satisfied || is_closed_ || waiter.deadline <= now) {
+    if (const bool is_satisfied = !is_closed_ && waiter.is_satisfied();
+        is_satisfied || is_closed_ || waiter.deadline <= now) {
       waiter.on_end(is_satisfied);
     } else {
       condition_waiters_.push_back(std::move(waiter));

@@ -257,7 +257,7 @@ class AccountService final : private AccountListener {
   std::optional<protocol::Height> first_synchronized_height_;
   protocol::Height last_update_height_;
   protocol::Height fetched_height_;  // The head at `connected_time_`.
-  Instant connected_time_;  // When the client last had a validator, and no update to fetch.
+  Instant connected_time_;           // When the client last had a validator, and no update to fetch.
   std::shared_ptr<const HistoryRecovery> history_recovery_;
   std::deque<HeldEvent> held_events_;
   LocalOrderId first_unsynced_order_id_ = 0;

@@ -103,7 +103,8 @@ bool AccountService::is_reloading() const {
 }
 
 bool AccountService::is_synchronized() const {
-  if (!first_synchronized_height_ || !connection_->has_read_markets() || unauthorized_since_ || is_reloading()) return false;
+  if (!first_synchronized_height_ || !connection_->has_read_markets() || unauthorized_since_ || is_reloading())
+    return false;
   const client::ClientStatus status = get_status();
   if (status.state == client::ClientState::live) return has_all_updates();
   if (status.validator && !is_fetching_updates()) return true;
@@ -162,19 +163,20 @@ void AccountService::load_account() {
   const uint64_t invalidation_count = invalidation_count_;
   is_holding_updates_ = std::exchange(was_load_overtaken_, false);
   connection_->get_client().read_account(account_, protocol::AccountDetail::with_used_ids,
-                        [this, invalidation_count](const Result<protocol::AccountSnapshot>& snapshot) {
-                          if (is_closed_) return;
-                          const protocol::Height height = snapshot ? snapshot->height : protocol::Height(UINT64_MAX);
-                          is_holding_updates_ = false;
-                          release_held_events(height);
-                          std::deque<HeldEvent> later_events;
-                          if (!held_events_.empty() && held_events_.front().height > height)
-                            later_events.swap(held_events_);
-                          finish_load(snapshot, invalidation_count);
-                          for (HeldEvent& event : later_events)
-                            handle_in_order(std::move(event.handle), event.market, event.height);
-                          synchronize();
-                        });
+                                         [this, invalidation_count](const Result<protocol::AccountSnapshot>& snapshot) {
+                                           if (is_closed_) return;
+                                           const protocol::Height height =
+                                               snapshot ? snapshot->height : protocol::Height(UINT64_MAX);
+                                           is_holding_updates_ = false;
+                                           release_held_events(height);
+                                           std::deque<HeldEvent> later_events;
+                                           if (!held_events_.empty() && held_events_.front().height > height)
+                                             later_events.swap(held_events_);
+                                           finish_load(snapshot, invalidation_count);
+                                           for (HeldEvent& event : later_events)
+                                             handle_in_order(std::move(event.handle), event.market, event.height);
+                                           synchronize();
+                                         });
 }
 
 void AccountService::finish_load(const Result<protocol::AccountSnapshot>& snapshot, uint64_t invalidation_count) {
@@ -186,7 +188,8 @@ void AccountService::finish_load(const Result<protocol::AccountSnapshot>& snapsh
     const Error error{"cannot read the account: " + cause};
     is_refused ? report_start_error(ErrorCode::unavailable, error) : connection_->on_connection_error(error);
     has_unconfirmed_load_ = !is_final;
-    return environment_.loop.post_after(is_refused ? refused_load_retry_delay : load_retry_delay, [this] { is_loading_account_ = false; });
+    return environment_.loop.post_after(is_refused ? refused_load_retry_delay : load_retry_delay,
+                                        [this] { is_loading_account_ = false; });
   }
   const auto has_known_market = [&](const auto& open) { return get_markets()->has_market(open.order.market); };
   was_load_overtaken_ = snapshot->height < std::max(store_.get_update_height(), last_update_height_);
@@ -217,7 +220,8 @@ void AccountService::apply_snapshot(const protocol::AccountSnapshot& snapshot) {
   }
   apply(AccountLoaded{{snapshot.height, AccountLoaded::View::create(snapshot.view)}, snapshot.height, get_time_us()});
   // The snapshot can be newer than the last result that the gateway has seen.
-  if (store_.needs_earlier_history_gap()) apply(EarlierHistoryMissed{std::max(connection_->get_head_time_ms(), get_time_ms())});
+  if (store_.needs_earlier_history_gap())
+    apply(EarlierHistoryMissed{std::max(connection_->get_head_time_ms(), get_time_ms())});
   sync_journal();
   start_history_recovery();
 }
@@ -249,9 +253,12 @@ void AccountService::finish_history_recovery(const std::shared_ptr<const History
                                              const Result<std::vector<HistoryRecovered::Entry>>& entries) {
   if (recovery != history_recovery_) return;
   const bool is_awaited = environment_.clock.get_now() < recovery->wait_deadline;
-  const auto has_known_market = [&](const auto& selected) { return get_markets()->has_market(selected.entry.note.market); };
+  const auto has_known_market = [&](const auto& selected) {
+    return get_markets()->has_market(selected.entry.note.market);
+  };
   if (!entries || !std::ranges::all_of(*entries, has_known_market)) {
-    if (!entries && !is_awaited) connection_->on_connection_error({"cannot read the missed fills: " + entries.error().message});
+    if (!entries && !is_awaited)
+      connection_->on_connection_error({"cannot read the missed fills: " + entries.error().message});
     return environment_.loop.post_after(is_awaited ? urgent_recovery_retry_delay : recovery_retry_delay,
                                         [this, recovery] { read_missed_history(recovery); });
   }

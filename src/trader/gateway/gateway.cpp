@@ -74,8 +74,7 @@ void send_result(const ResponderPtr& responder, ApiResult<ReplyBody> result) {
 
 class Dispatcher {
  public:
-  Dispatcher(const Options& options, Router& router, StreamHub& streams,
-             const Clock& clock)
+  Dispatcher(const Options& options, Router& router, StreamHub& streams, const Clock& clock)
       : options_(options), router_(router), streams_(streams), clock_(clock) {}
 
   void handle(const net::HttpRequest& request, const ResponderPtr& responder) const {
@@ -91,7 +90,8 @@ class Dispatcher {
     if (route == nullptr) return serve_other_path(request, *responder);
 
     const Access access = route->access;
-    ServedAccount* account = TUVALO_TRY(router_.find_account(access, net::find_header(request.headers, "X-MBX-APIKEY"), "X-MBX-APIKEY header"));
+    ServedAccount* account = TUVALO_TRY(
+        router_.find_account(access, net::find_header(request.headers, "X-MBX-APIKEY"), "X-MBX-APIKEY header"));
     if (access == Access::signature) TUVALO_TRY(check_signature(request, account->credentials));
     Parameters parameters = TUVALO_TRY(Parameters::parse_request(request));
     if (access == Access::signature) TUVALO_TRY(check_timestamp(parameters, clock_.get_wall_time_ms()));
@@ -169,7 +169,8 @@ class Gateway {
   Result<> serve(const std::optional<wallet::KeyFile>& key_file) {
     if (key_file) {
       only_account_ = TUVALO_TRY(host_.register_account(
-          get_account_files(config_), *key_file, [this] { start_answering(); }, [this](const Error& error) { fail(error); }));
+          get_account_files(config_), *key_file, [this] { start_answering(); },
+          [this](const Error& error) { fail(error); }));
       router_.set_only_account(*only_account_);
     }
     server_ = TUVALO_TRY(net::start_http_server(
@@ -218,7 +219,11 @@ class Gateway {
     const auto on_markets = [this, is_first](const MarketsPtr& markets) {
       if (is_first) query_loop_.post([this, markets] { market_data_.on_markets(markets); });
     };
-    return {loop_, runtime_.get_clock(), on_ready, on_markets, [this](const Error& error) { fail(error); },
+    return {loop_,
+            runtime_.get_clock(),
+            on_ready,
+            on_markets,
+            [this](const Error& error) { fail(error); },
             [this](const Error& error) { router_.set_connection_error(error); }};
   }
 
@@ -235,15 +240,25 @@ class Gateway {
       create_loops(runtime_, "sync", get_thread_count(sync_thread_count), net::Priority::latency_critical);
   StreamHub streams_;
   MarketDataService market_data_{{storage::get_posix_file_system(), *sync_loops_.front(), compaction_loop_},
-                                 query_loop_, runtime_.get_clock(), streams_};
+                                 query_loop_,
+                                 runtime_.get_clock(),
+                                 streams_};
   ChainConnection connection_{make_connection_environment(true), client_options_};
   SharedServices shared_{
-      loop_, runtime_.get_clock(), connection_, streams_, market_data_, query_loop_,
-      runtime_.create_loop("stream", net::Priority::normal), compaction_loop_, sync_loops_,
+      loop_,
+      runtime_.get_clock(),
+      connection_,
+      streams_,
+      market_data_,
+      query_loop_,
+      runtime_.create_loop("stream", net::Priority::normal),
+      compaction_loop_,
+      sync_loops_,
       create_loops(runtime_, "statement", get_thread_count(statement_thread_count), net::Priority::normal)};
   AccountRegistry registry_;
   AccountHost host_{config_, shared_, registry_, [this] {
-                      auto connection = std::make_unique<ChainConnection>(make_connection_environment(false), client_options_);
+                      auto connection =
+                          std::make_unique<ChainConnection>(make_connection_environment(false), client_options_);
                       connection->start();
                       return connection;
                     }};

@@ -120,8 +120,7 @@ void Journal::start_sync(Task on_synced) {
 void Journal::write_sync_marker() {
   if (synced_byte_count_ == UINT64_MAX) return;  // A compaction has replaced the file.
   const bool is_fully_synced = synced_byte_count_ == files_->get_flushed_byte_count();
-  if (const auto written = files_->write_sync_marker(synced_byte_count_); !written)
-    fail(written.error().message);
+  if (const auto written = files_->write_sync_marker(synced_byte_count_); !written) fail(written.error().message);
   // The marker alone is no reason for another sync.
   if (is_fully_synced) synced_byte_count_ = files_->get_flushed_byte_count();
 }

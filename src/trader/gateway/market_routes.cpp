@@ -67,8 +67,9 @@ ApiResult<json::value> get_premium_index(const MarketQuery& query) {
 
 // Binance clients do not read isMarkStale. In a halt, the last marks are still the chain's.
 Route make_premium_index_route() {
-  return make_public_route([route = make_market_route(get_premium_index)](
-                               PublicServices& services, const Parameters& parameters, const Reply& reply) -> ApiResult<> {
+  return make_public_route([route = make_market_route(get_premium_index)](PublicServices& services,
+                                                                          const Parameters& parameters,
+                                                                          const Reply& reply) -> ApiResult<> {
     if (services.chain.are_markets_outdated() && services.chain.get_status().state != client::ClientState::stalled)
       return make_unread_markets_error();
     return route.public_handler(services, parameters, reply);
@@ -166,7 +167,8 @@ json::object describe_status(const client::ClientStatus& status) {
 }
 
 Route make_status_route() {
-  Route route = make_public_query_route([](const ChainConnection& chain) { return describe_status(chain.get_status()); });
+  Route route =
+      make_public_query_route([](const ChainConnection& chain) { return describe_status(chain.get_status()); });
   route.handler = make_query_handler([](Services& services, const Parameters& /*parameters*/) {
     json::object status = describe_status(services.account.get_status());
     status["state"] = services.account.get_state_name();

@@ -149,7 +149,7 @@ ApiResult<> submit_order(AccountService& account, OrderRequest request, std::opt
   const bool is_doubtful = is_refusal_likely(order, account.get_markets()->get_market(order.market).status);
   const ReplyStage reply_stage = is_doubtful ? ReplyStage::saved : request.reply_stage;
   return account.submit({order, order.market, reply_stage, std::move(request.name)},
-make_order_handler(account, id, describe, reply));
+                        make_order_handler(account, id, describe, reply));
 }
 
 void enqueue_order(AccountService& account, const OrderRequest& request, Describe describe, const Reply& reply) {
@@ -417,9 +417,10 @@ void run_batch(AccountService& account, const Parameters& request, json::array e
   const std::optional<std::string_view> response_type = request.find("newOrderRespType");
   for (size_t index = 0; index < elements.size(); ++index) {
     if (response_type && elements[index].is_object()) elements[index].get_object()["newOrderRespType"] = *response_type;
-    const ApiResult<> started = parse_element(elements[index], element_names).and_then([&](const Parameters& parameters) {
-      return handler(account, parameters, describe_order, replies[index]);
-    });
+    const ApiResult<> started =
+        parse_element(elements[index], element_names).and_then([&](const Parameters& parameters) {
+          return handler(account, parameters, describe_order, replies[index]);
+        });
     if (!started) replies[index](tl::unexpected(started.error()));
   }
 }
@@ -487,7 +488,8 @@ ApiResult<> run_atomic_batch(AccountService& account, const Parameters& request,
   for (const LocalOrderId id : cancelled_ids) {
     const protocol::PlaceOrder& terms = store.find_order(id)->terms;
     const Submission cancel{protocol::CancelOrder{terms.client_order_id, terms.market}, terms.market, stage, {}, id};
-    submissions.emplace_back(cancel, make_change_handler(account, {cancel, describe_order}, replies[submissions.size()]));
+    submissions.emplace_back(cancel,
+                             make_change_handler(account, {cancel, describe_order}, replies[submissions.size()]));
   }
   LocalOrderId next_id = store.get_next_order_id();
   for (OrderRequest& order : orders) {

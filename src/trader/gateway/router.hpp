@@ -1,4 +1,5 @@
-// Finds a request's endpoint, and runs its handler with the services of the request's account. HTTP and the WebSocket API share it.
+// Finds a request's endpoint, and runs its handler with the services of the request's account. HTTP and the WebSocket
+// API share it.
 #pragma once
 
 #include <atomic>
@@ -17,7 +18,7 @@ class Router {
   void set_only_account(ServedAccount& account) { only_account_ = &account; }
   // The account of `api_key`, which the request has in `source`. Null if `access` needs none and the key names none.
   [[nodiscard]] ApiResult<ServedAccount*> find_account(Access access, std::optional<std::string_view> api_key,
- std::string_view source) const;
+                                                       std::string_view source) const;
 
   void set_ready() { is_ready_ = true; }
   // Until set_ready(), refusals name the latest such error, unless it may concern another account.

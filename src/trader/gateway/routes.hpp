@@ -34,7 +34,7 @@ enum class Access : uint8_t { open, api_key, signature };
 struct Route {
   Access access = Access::signature;
   Handler handler;
-  PublicHandler public_handler{};  // With Access::open, for a request that names no account.
+  PublicHandler public_handler{};    // With Access::open, for a request that names no account.
   ParameterNames parameter_names{};  // set by the Router
 };
 

@@ -229,16 +229,14 @@ void UserStream::set_user_stream_error(std::optional<ApiError> error) {
 void UserStream::publish(const json::value& event) { StreamHub::send_event(copy_subscribers(), listen_key_, event); }
 
 void UserStream::publish_changes(std::vector<AccountChange> account_changes, std::vector<OrderChange> order_changes,
-                                MarketsPtr markets) {
+                                 MarketsPtr markets) {
   runner_.post(
       [this, accounts = std::move(account_changes), orders = std::move(order_changes), markets = std::move(markets)] {
         const uint64_t now_ms = clock_.get_wall_time_ms();
-        for (const AccountChange& change : accounts)
-          publish(describe_account_change(change, *markets, now_ms));
+        for (const AccountChange& change : accounts) publish(describe_account_change(change, *markets, now_ms));
         for (const OrderChange& change : orders) {
           const Market& market = markets->get_market(change.order.terms.market);
-          for (json::object& event : describe_order_change(change, market, now_ms))
-            publish(std::move(event));
+          for (json::object& event : describe_order_change(change, market, now_ms)) publish(std::move(event));
         }
       });
 }
