@@ -227,6 +227,17 @@ test("V52: a source that froze during its outage forms no majority with a wrong 
   assert.deepEqual(prices.slice(3), [undefined, undefined, undefined]);
 });
 
+test("V61: two sources that freeze in a spike do not outvote one that returns from it", async (context) => {
+  for (const liveInSpike of [100, null]) {
+    const prices = await collectFedPrices(context, [
+      ...Array(2).fill({ a: 110, b: 110, live: 110 }),
+      { a: "100", b: "100", live: liveInSpike },
+      ...Array(3).fill({ a: "100", b: "100", live: 110 }),
+    ]);
+    assert.deepEqual(prices.slice(1), [110, 100, undefined, undefined, undefined]);
+  }
+});
+
 test("V53: Retry-After applies to a 429 whose body is oversized or stalls", async (context) => {
   const { origin, requestCounts } = await startVenue(context, (path, response) => {
     if (path === "/a" || path === "/b") return { price: 100 };

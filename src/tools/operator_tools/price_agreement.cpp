@@ -20,14 +20,21 @@ void PriceAgreement::record_samples(std::span<const PriceSample> samples) {
     prices_before_change_[sample.source_index] =
         previous_indexes.contains(sample.source_index) ? previous_prices : PricesBySource();
   }
+  // A source that leaves a price or fails, and then returns to that price, has taken it anew.
+  for (auto& [voter_index, prices] : prices_before_change_) {
+    std::erase_if(prices, [&](const auto& entry) {
+      const auto& [source_index, usd] = entry;
+      return !replying_source_indexes_.contains(source_index) || !previous_indexes.contains(source_index) ||
+             !is_in_agreement(latest_samples_.at(source_index), usd);
+    });
+  }
 }
 
 bool PriceAgreement::can_outvote(const PriceSample& voter, const PriceSample& dissenter, double median) const {
   if (!voter.revision) return true;
   const PricesBySource& prices = prices_before_change_.at(voter.source_index);
   const auto earlier = prices.find(dissenter.source_index);
-  return earlier != prices.end() && is_in_agreement(dissenter, earlier->second) &&
-         !is_in_agreement({.usd = earlier->second}, median);
+  return earlier != prices.end() && !is_in_agreement({.usd = earlier->second}, median);
 }
 
 bool PriceAgreement::has_majority(std::span<const PriceSample> votes, double median) const {

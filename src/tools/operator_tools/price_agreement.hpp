@@ -51,8 +51,8 @@ class PriceAgreement {
   // By source index. A source that is down during a move becomes an outlier too, since it may return with this sample.
   std::map<size_t, PriceSample> latest_samples_;
   std::set<size_t> replying_source_indexes_;  // of the last round
-  // By source index: all sources' prices in the round before its last change. A change across an outage has no known
-  // time, and leaves no entry.
+  // By source index: the prices in the round before its last change, of the sources that have replied in every round
+  // since and stayed within `max_deviation_bps`. A change across an outage has no known time, and leaves no entry.
   std::map<size_t, PricesBySource> prices_before_change_;
 };
 
