@@ -15,6 +15,7 @@ using Request = http::request<http::string_body>;
 
 constexpr size_t max_header_bytes = 64 << 10;
 constexpr size_t read_bytes = 64 << 10;
+constexpr unsigned min_final_status = 200;
 constexpr unsigned min_error_status = 400;
 
 // Each step is an asynchronous operation that is run until the deadline, because Asio's blocking calls have no timeout.
@@ -92,6 +93,15 @@ struct HttpClient::State {
   Result<HttpResponse> exchange_messages(Stream& stream, const Request& request) {
     TUVALO_TRY(run_operation([&](auto on_finish) { http::async_write(stream, request, on_finish); }));
     boost::beast::flat_buffer buffer = make_read_buffer(max_header_bytes, read_bytes);
+    // Any number of informational replies may precede the final one (RFC 9110, section 15.2). The deadline bounds them.
+    for (;;) {
+      Result<HttpResponse> response = read_response(stream, buffer, request);
+      if (!response || response->status >= min_final_status) return response;
+    }
+  }
+
+  template <class Stream>
+  Result<HttpResponse> read_response(Stream& stream, boost::beast::flat_buffer& buffer, const Request& request) {
     BoundedParser<false> parser(max_header_bytes, options.max_body_bytes);
     parser.skip(request.method() == http::verb::head);
     const Result<> read = run_operation([&](auto on_finish) { http::async_read(stream, buffer, parser, on_finish); });

@@ -164,6 +164,25 @@ TEST_F(HttpTest, ClientRefusesEndlessHeaderChunkLineAndTrailer) {
   }
 }
 
+TEST_F(HttpTest, ClientSkipsInformationalRepliesUntilItsTimeout) {
+  Tcp::acceptor acceptor = open_acceptor(context, options.address, false).value();
+  for (const bool is_endless : {false, true}) {
+    Tcp::socket socket(context);
+    const std::jthread sender([&] {
+      acceptor.accept(socket);
+      ErrorCode reset;
+      for (int count = 0; !reset && (is_endless || count < 2); count = std::min(count + 1, 2))
+        asio::write(socket, asio::buffer("HTTP/1.1 103 Early Hints\r\nLink: </a>\r\n\r\n"s), reset);
+      asio::write(socket, asio::buffer("HTTP/1.1 429 Too Many Requests\r\nContent-Length: 2\r\n\r\nno"s), reset);
+    });
+    HttpClient client("http://" + to_string(to_address(acceptor.local_endpoint())),
+                      {.timeout = is_endless ? 1s : 60s});
+    const Result<HttpResponse> response = client.get("/");
+    EXPECT_THAT(response ? fmt::format("{} {}", response->status, response->body) : response.error().message,
+                HasSubstr(is_endless ? "timeout" : "429 no"));
+  }
+}
+
 TEST_F(HttpTest, IdleConnectionsAndUnfinishedRequestsLockNobodyOut) {
   options.max_connection_count = 16;
   options.thread_count = 1;
