@@ -1,4 +1,6 @@
 // A resent order executes at most once, and the ids that clients will use next stay available.
+#include <gtest/gtest-spi.h>
+
 #include <random>
 
 #include "exchange/assertions_testing.hpp"
@@ -52,6 +54,18 @@ std::vector<ClientOrderId> make_ids(uint64_t count, const auto& make_id) {
   std::vector<ClientOrderId> ids(count);
   for (uint64_t index = 0; index < count; ++index) ids[index] = make_id(index);
   return ids;
+}
+
+// The ids of `client_count` counters of unequal speeds, each of which skips `skip_percent` of its ids.
+std::vector<ClientOrderId> make_interleaved_ids(uint64_t step, uint64_t client_count, uint64_t skip_percent,
+                                                uint64_t seed) {
+  std::mt19937_64 random(seed);
+  std::vector<uint64_t> counts(client_count, seed % 2 * 1'000'000);
+  return make_ids(10'000, [&](uint64_t /*index*/) {
+    const uint64_t client = std::min({random() % counts.size(), random() % counts.size()});
+    while (random() % 100 < skip_percent) ++counts[client];
+    return ++counts[client] * step + client;
+  });
 }
 
 std::vector<ClientOrderId> make_hashed_ids(uint64_t count) {
@@ -173,17 +187,40 @@ TEST_F(ClientOrderIds, InterleavedCountersWithRefusedIdsKeepTheirIds) {
     for (uint64_t seed = 0; seed < get_property_seed_count(6); ++seed) {
       SCOPED_TRACE(fmt::format("step {}, seed {}", step, seed));
       start_trading();
-      std::mt19937_64 random(seed);
-      std::vector<uint64_t> counts(client_count, seed % 2 * 1'000'000);
-      const auto ids = make_ids(10'000, [&](uint64_t /*index*/) {
-        const uint64_t client = std::min({random() % counts.size(), random() % counts.size()});
-        while (random() % 100 < seed % 3 * 10) ++counts[client];
-        return ++counts[client] * step + client;
-      });
+      const auto ids = make_interleaved_ids(step, client_count, seed % 3 * 10, seed);
       use_ids(ids);
       expect_refusals(ids);
     }
   }
+}
+
+// The account's orders of the last 64 blocks, and not its collateral, set its limit on runs.
+TEST_F(ClientOrderIds, InterleavedCountersOfABusyAccountWithLittleCollateralKeepTheirIds) {
+  for (const uint64_t client_count : {2, 5, 16}) {
+    for (const uint64_t ids_per_block : {5, 50}) {
+      start_trading();
+      ASSERT_TRUE(exchange.withdraw(0, to_usd(900)));
+      const auto ids = make_interleaved_ids(client_count, client_count, 2, 0);
+      for (size_t index = 0; index < ids.size(); ++index) {
+        ASSERT_EQ(use_id(ids[index]), "ok") << client_count << " clients, index " << index;
+        if (index % ids_per_block == 0) advance_block(0);
+      }
+      expect_refusals(ids);
+    }
+  }
+}
+
+TEST_F(ClientOrderIds, KnownIssueX63EightCountersWithManyRefusalsLoseSomeIds) {
+  int64_t refused_count = 0;
+  for (uint64_t seed = 0; seed < 24; ++seed) {
+    start_trading();
+    for (const ClientOrderId id : make_interleaved_ids(100, 8, 20, seed)) {
+      refused_count += use_id(id) == "ok" ? 0 : 1;
+      advance_block(0);
+    }
+  }
+  EXPECT_LT(refused_count, 1'000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused_count, 0) << "X63: new ids are refused", "X63: ");
 }
 
 TEST_F(ClientOrderIds, EachCancelBlocksAnUnusedIdFor40Blocks) {

@@ -110,6 +110,26 @@ TEST(IdCompaction, AccountThatWaitsStaysBelowTheLimitOnRuns) {
   EXPECT_EQ(state.id_compaction_queue.size(), 1);
 }
 
+// The queue is never served, as if other accounts kept it full. So each compaction has more runs than probes for them.
+TEST(IdCompaction, AccountThatWaitsKeepsTheIdsOfALaggingCounter) {
+  State state;
+  state.accounts.add({.cash = to_usd(1'000'000).value});
+  constexpr uint64_t lagging_client = 5;
+  std::array<uint64_t, 16> counts{};
+  const auto use_next_id = [&](uint64_t client) {
+    const ClientOrderId id = ++counts[client] * 1'000 + 2 * client;
+    const bool is_unused = !state.accounts[0].used_ids.contains(id);
+    if (is_unused) add_used_id(state, 0, id);
+    return is_unused;
+  };
+  for (uint64_t index = 0; index < 3 * uint64_t{max_id_runs}; ++index) {
+    const uint64_t client = index % counts.size();
+    ASSERT_TRUE((client == lagging_client && index > 500) || use_next_id(client));
+    ASSERT_LT(state.accounts[0].used_ids.get_run_count(), max_id_runs);
+  }
+  while (counts[lagging_client] < counts[0]) ASSERT_TRUE(use_next_id(lagging_client)) << counts[lagging_client];
+}
+
 TEST(IdCompaction, QueueSurvivesASnapshot) {
   TestVenue venue;
   venue.add_market(make_test_market(), 100);

@@ -93,7 +93,10 @@ std::array<IdRuns, bit_length_count> group_by_bit_length(const IdRuns& runs) {
 // Returns the work of the search for series.
 int64_t compact_unhashed_runs(IdRuns& runs, std::vector<IdSeries>& series, IdRunLimits limits) {
   if (runs.size() <= limits.skipped_gap_count) return 0;
-  SeriesBuilder builder(runs, series, limits.skipped_gap_count);
+  const size_t initial_count = runs.size();
+  // The runs that stay out of the series must be well below `run_count`, or gaps between counters would close.
+  const size_t max_kept_count = initial_count > limits.run_count ? limits.run_count / 4 : limits.run_count;
+  SeriesBuilder builder(runs, series, std::min(limits.skipped_gap_count, max_kept_count));
   builder.extend_series();
   auto groups = group_by_bit_length(runs);
   const auto must_close = [&](const IdRuns& group) {
@@ -101,7 +104,8 @@ int64_t compact_unhashed_runs(IdRuns& runs, std::vector<IdSeries>& series, IdRun
   };
   if (runs.size() <= limits.run_count && std::ranges::none_of(groups, must_close)) return builder.get_work();
   const size_t old_count = runs.size();
-  builder.start_series();
+  // An unfinished search that has moved an eighth of the runs continues in the next compaction, and no gap closes yet.
+  if (!builder.start_series() && runs.size() <= initial_count - initial_count / 8) return builder.get_work();
   if (runs.size() != old_count) groups = group_by_bit_length(runs);
 
   size_t run_count = 0;
@@ -149,7 +153,7 @@ IdCompaction compact_id_runs(IdRuns& runs, std::vector<IdSeries>& series, IdRunL
   result.work += compact_unhashed_runs(runs, series, limits);
 
   const size_t count = runs.size() + hashed.size();
-  const size_t spare_count = std::min(max_hashed_count + 1 - hashed.size(), limits.run_count + 1 - runs.size());
+  const size_t spare_count = std::min(max_hashed_count + 1 - hashed.size(), limits.run_count + 1 - std::min(runs.size(), limits.run_count));
   result.next_run_count = count + std::max({min_id_run_growth, hashed.size() / 8, std::min(count, spare_count)});
   runs.insert(std::ranges::lower_bound(runs, forgotten_ids_marker, {}, &IdRun::first), hashed.begin(), hashed.end());
   return result;

@@ -190,8 +190,8 @@ void SeriesBuilder::find_counters_between(const Window& low, const Window& high)
   find_counters_between(middle, high);
 }
 
-void SeriesBuilder::start_series() {
-  if (runs_.size() <= kept_count_) return;
+bool SeriesBuilder::start_series() {
+  if (runs_.size() <= kept_count_) return true;
   for (const size_t size : {max_counter_count * runs_per_counter, 4 * runs_per_counter}) {
     if (runs_.size() < size) continue;
     const size_t last_start = runs_.size() - size;
@@ -204,14 +204,19 @@ void SeriesBuilder::start_series() {
     } while (low.start < last_start);
   }
   const uint64_t last_old_insert = find_last_old_insert(runs_, kept_count_);
+  // Half of the remaining probes are kept for moving the runs, or the new series would save no gap.
+  const int64_t max_probe_count = std::midpoint(probe_count_, max_id_series_probes);
   bool can_add = true;
   for (const auto& [step, runs] : counter_runs_) {
     for (auto run = runs.begin(); run != runs.end() && can_add; ++run) {
       if (run->last_insert > last_old_insert) continue;
-      for (const ClientOrderId id : list_ids(*run)) can_add = can_add && has_probes() && add_counter_id(id, step);
+      for (const ClientOrderId id : list_ids(*run)) 
+        can_add = can_add && probe_count_ < max_probe_count && add_counter_id(id, step);
     }
   }
+  const bool is_add_cut_short = probe_count_ >= max_probe_count;
   move_runs_to_series(max_extension_distance);
+  return !is_add_cut_short && has_probes();
 }
 
 bool SeriesBuilder::has_probes() const { return probe_count_ < max_id_series_probes; }

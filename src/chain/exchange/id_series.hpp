@@ -19,8 +19,9 @@ class SeriesBuilder {
 
   // Moves the runs that directly continue a series into it.
   void extend_series() { move_runs_to_series(1); }
-  // The same across skipped ids, after adding a series for each counter that the runs show.
-  void start_series();
+  // The same across skipped ids, after adding a series for each counter that the runs show. Returns false if the probes
+  // ran out first.
+  bool start_series();
   // In the unit of IdCompaction::work.
   int64_t get_work() const;
 
