@@ -36,10 +36,16 @@ liquidation price that is shown. The fund still pays nothing. A stale mark witho
 ## What remains
 
 - Profit that was spent before the pause, at marks that the chain trusted, is gone. Such an account can also spend the maintenance margin of its other positions on closing them, or it could not pay a fee.
+- The same holds for a wrong mark that is corrected without a pause ([X65](../bugs/x65-unpaused-wrong-mark-pays-other-loss.md)).
+- An account with E < K closes at the top of another market's spike ([X66](../bugs/x66-account-below-kept-profit-closes-at-spike.md)). That no longer happens at a kept mark ([X64](../bugs/x64-kept-profit-stops-a-correction.md)).
 - A wrong price that arrives without a jump and hides a loss since entry is covered only down to the entry price.
 - The move that corrects the mark also moves the other marks, so that one block's losses elsewhere count as in any gap.
 
 ## Checks
 
-X34's test expects 2,000 USD again, and X40's three tests 1,000. Their set-up had asserted that the loser survives at 117, which is the bug. The two that trade during the pause now do so
-at 110 to 114, and one also shows that a close at 117 is refused. `PauseChecker` checks the floor after every step of the random scenarios, from the views alone.
+X34's test expects 2,000 USD again, and X40's three tests 1,000. Their set-up had asserted that the loser survives at 117, which is the bug. The one that closes the loss during the pause now does so
+at 114, and shows that a close at 117 is refused. `PauseChecker` checks the floor after every step of the random scenarios, from the views alone.
+
+A second reader (a model) found the three tests weaker than at `27e3220` in two ways. They had lower bounds where two had had exact amounts. And `OlderLossCostsALaterBuyerNothing` traded at 113,
+where the loser's deposit pays its loss, so it passed without the rule. It trades at 117 again, and all amounts are exact. The short ends with 1,020 in two tests, because it deleverages
+the loser's last 20. All three fail without the rule.

@@ -175,8 +175,7 @@ TEST_F(HttpTest, ClientSkipsInformationalRepliesUntilItsTimeout) {
         asio::write(socket, asio::buffer("HTTP/1.1 103 Early Hints\r\nLink: </a>\r\n\r\n"s), reset);
       asio::write(socket, asio::buffer("HTTP/1.1 429 Too Many Requests\r\nContent-Length: 2\r\n\r\nno"s), reset);
     });
-    HttpClient client("http://" + to_string(to_address(acceptor.local_endpoint())),
-                      {.timeout = is_endless ? 1s : 60s});
+    HttpClient client("http://" + to_string(to_address(acceptor.local_endpoint())), {.timeout = is_endless ? 1s : 60s});
     const Result<HttpResponse> response = client.get("/");
     EXPECT_THAT(response ? fmt::format("{} {}", response->status, response->body) : response.error().message,
                 HasSubstr(is_endless ? "timeout" : "429 no"));

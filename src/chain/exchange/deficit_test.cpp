@@ -1,4 +1,6 @@
 // A loss beyond a group's equity falls only on the other side of a mark that moved, and never on the fund.
+#include <gtest/gtest-spi.h>
+
 #include <random>
 
 #include "exchange/assertions_testing.hpp"
@@ -28,8 +30,9 @@ class Deficit : public VenueTest {
     advance_block();
   }
 
-  void expect_short_to_pay_nothing() {
-    EXPECT_GE(get_view(bystander).equity, to_usd(1'000));
+  // `gain_usd` is the loser's last equity, which the short gets if the loser is deleveraged at the true price.
+  void expect_short_to_pay_nothing(int64_t gain_usd) {
+    EXPECT_EQ(get_view(bystander).equity, to_usd(1'000 + gain_usd));
     EXPECT_GE(get_view(loser).equity, Money(0));
     EXPECT_EQ(exchange.get_bad_debt(), Money(0));
   }
@@ -129,7 +132,7 @@ TEST_F(Deficit, SettlementCorrectsAKeptMarkAsAResumptionDoes) {
   hide_loss_behind_kept_mark(117);
   ASSERT_TRUE(exchange.set_market_state(other_market, MarketState::settled, Price(100)));
   advance_block();
-  expect_short_to_pay_nothing();
+  expect_short_to_pay_nothing(0);
 }
 
 TEST_F(Deficit, LossThatClosedInAPauseCostsThePausedMarketNothing) {
@@ -141,16 +144,16 @@ TEST_F(Deficit, LossThatClosedInAPauseCostsThePausedMarketNothing) {
   EXPECT_EQ(get_position(loser), 0);
   exchange = decode<Exchange>(encode(exchange)).value();
   resume_at_true_price();
-  expect_short_to_pay_nothing();
+  expect_short_to_pay_nothing(20);
 }
 
 TEST_F(Deficit, OlderLossCostsALaterBuyerNothing) {
   const AccountIndex buyer = add_account(to_usd(1'000));
-  hide_loss_behind_kept_mark(113);
-  trade(buyer, winner, 70, 113);
+  hide_loss_behind_kept_mark(117);
+  trade(buyer, winner, 70, 117);
   resume_at_true_price();
-  EXPECT_GE(get_view(buyer).equity, to_usd(1'000));
-  expect_short_to_pay_nothing();
+  EXPECT_EQ(get_view(buyer).equity, to_usd(1'000));
+  expect_short_to_pay_nothing(20);
 }
 
 TEST_F(Deficit, KeptMarkThatHidesALossBacksNoOtherLoss) {
@@ -165,7 +168,7 @@ TEST_F(Deficit, KeptMarkThatHidesALossBacksNoOtherLoss) {
   EXPECT_EQ(get_view(loser).positions.at(0).liquidation_price, Price(108));
   set_price(117);
   resume_at_true_price();
-  expect_short_to_pay_nothing();
+  expect_short_to_pay_nothing(40);
 }
 
 TEST_F(Deficit, ProfitOfAGradualWrongRiseBacksNoOtherLoss) {
@@ -175,7 +178,78 @@ TEST_F(Deficit, ProfitOfAGradualWrongRiseBacksNoOtherLoss) {
   ASSERT_TRUE(exchange.set_market_state(other_market, MarketState::paused));
   set_price(117);
   resume_at_true_price();
-  expect_short_to_pay_nothing();
+  expect_short_to_pay_nothing(20);
+}
+
+// The loser bought after a true jump of `market`, so its kept profit there is over its equity.
+TEST_F(Deficit, KeptProfitOfAnotherMarketDoesNotStopACorrection) {
+  set_price(200);
+  trade(loser, winner, 20, 200);
+  trade(loser, bystander, 20, 100, other_market);
+  set_price(140, other_market);
+  for (const MarketId id : {market, other_market}) ASSERT_TRUE(exchange.set_market_state(id, MarketState::paused));
+  advance_block();
+  exchange = decode<Exchange>(encode(exchange)).value();
+  resume_at_true_price();
+  EXPECT_EQ(get_position(loser, other_market), 20);
+  expect_short_to_pay_nothing(0);
+  // The kept profit of `market` pays for no further loss.
+  set_price(99, other_market);
+  EXPECT_EQ(get_position(loser, other_market), 0);
+  expect_short_to_pay_nothing(0);
+}
+
+// Each tick of the correction gains less than the funding that its first step charges.
+TEST_F(Deficit, FundingThatIsDueDoesNotCloseAPositionAtAKeptMark) {
+  MarketParameters parameters = make_test_market("FINE");
+  parameters.tick = {1, 6};
+  parameters.tick_lot_value = 1;
+  const MarketId fine_market = add_market(parameters, 100'000'000);
+  set_price(200);
+  trade(loser, winner, 20, 200);
+  trade(loser, bystander, 10, 100'000'000, fine_market);
+  set_price(80'000'000, fine_market);
+  advance_block(5'000);
+  advance_block();
+  for (const MarketId id : {market, fine_market}) ASSERT_TRUE(exchange.set_market_state(id, MarketState::paused));
+  for (const uint64_t elapsed_ms : {funding_interval_ms, uint64_t{50}}) advance_block(elapsed_ms);
+  ASSERT_TRUE(exchange.set_market_state(fine_market, MarketState::trading));
+  set_price(100'000'000, fine_market);
+  ASSERT_EQ(get_position(loser, fine_market), 10);
+  EXPECT_GT(get_view(loser).positions.back().unsettled_funding, Money(10));
+}
+
+TEST_F(Deficit, LossBeyondACorrectionSpendsNoKeptProfitOfAnotherMarket) {
+  trade(loser, winner, 20, 100);
+  trade(loser, bystander, 20, 100, other_market);
+  set_prices({140, 140});
+  for (const MarketId id : {market, other_market}) ASSERT_TRUE(exchange.set_market_state(id, MarketState::paused));
+  ASSERT_TRUE(exchange.set_market_state(other_market, MarketState::trading));
+  set_price(10, other_market);
+  EXPECT_EQ(get_view(loser).equity, to_usd(800));
+}
+
+TEST_F(Deficit, KnownIssueX65ProfitAtAWrongMarkThatNoPauseKeptPaysForAnotherLoss) {
+  trade(winner, loser, 70, 100);
+  trade(loser, bystander, 20, 100, other_market);
+  set_price(140, other_market);
+  advance_block(60'000);
+  set_price(117);
+  set_price(100, other_market);
+  const Money equity = get_view(bystander).equity;
+  EXPECT_EQ(equity, to_usd(800));
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(equity, to_usd(1'000)) << "X65: the short paid another market's loss", "X65: ");
+}
+
+TEST_F(Deficit, KnownIssueX66AccountBelowItsKeptProfitClosesAtTheTopOfASpike) {
+  set_price(200);
+  trade(loser, winner, 20, 200);
+  trade(loser, bystander, 20, 100, other_market);
+  ASSERT_TRUE(exchange.set_market_state(market, MarketState::paused));
+  for (const int64_t price : {140, 100}) set_price(price, other_market);
+  const Money equity = get_view(bystander).equity;
+  EXPECT_EQ(equity, to_usd(200));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(equity, to_usd(1'000)) << "X66: the short closed at the spike", "X66: ");
 }
 
 TEST_F(Deficit, PauseClosesAHedgeOnlyAtItsNextLossAndAtTheMark) {

@@ -153,7 +153,8 @@ IdCompaction compact_id_runs(IdRuns& runs, std::vector<IdSeries>& series, IdRunL
   result.work += compact_unhashed_runs(runs, series, limits);
 
   const size_t count = runs.size() + hashed.size();
-  const size_t spare_count = std::min(max_hashed_count + 1 - hashed.size(), limits.run_count + 1 - std::min(runs.size(), limits.run_count));
+  const size_t spare_count =
+      std::min(max_hashed_count + 1 - hashed.size(), limits.run_count + 1 - std::min(runs.size(), limits.run_count));
   result.next_run_count = count + std::max({min_id_run_growth, hashed.size() / 8, std::min(count, spare_count)});
   runs.insert(std::ranges::lower_bound(runs, forgotten_ids_marker, {}, &IdRun::first), hashed.begin(), hashed.end());
   return result;

@@ -210,7 +210,7 @@ bool SeriesBuilder::start_series() {
   for (const auto& [step, runs] : counter_runs_) {
     for (auto run = runs.begin(); run != runs.end() && can_add; ++run) {
       if (run->last_insert > last_old_insert) continue;
-      for (const ClientOrderId id : list_ids(*run)) 
+      for (const ClientOrderId id : list_ids(*run))
         can_add = can_add && probe_count_ < max_probe_count && add_counter_id(id, step);
     }
   }

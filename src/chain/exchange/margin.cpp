@@ -80,18 +80,17 @@ bool spends_kept_profit(const Margins& before, const Margins& after) {
 
 }  // namespace
 
-Wide compute_frozen_gain(const Market& market, const Position& position) {
+Wide compute_frozen_gain(const Market& market, const Position& position, int64_t mark) {
   const auto compute_gain = [&](const std::array<MarkRange, 2>& ranges) {
     Wide gain = 0;
     for (const MarkRange& range : ranges) {
       if (range.high == 0) continue;
-      gain = std::max(
-          gain, market.get_notional(market.get_mark() - (position.size > 0 ? range.low : range.high), position.size));
+      gain = std::max(gain, market.get_notional(mark - (position.size > 0 ? range.low : range.high), position.size));
     }
     return gain;
   };
   return std::max(compute_gain(market.jump_marks),
-                  std::min(compute_gain(market.daily_marks), compute_unrealized_pnl(market, position)));
+                  std::min(compute_gain(market.daily_marks), market.get_notional(mark, position.size) - position.cost));
 }
 
 Margins compute_position_margins(const Market& market, const Position& position) {

@@ -41,13 +41,13 @@ inline Wide compute_held_equity(const Market& market, const Position& position) 
   return loss + multiply(position.get_lots(), market.lot_value);
 }
 
-// The gain of `position` that a frozen mark shows, and that its correction may take back: the gain since a recent mark
-// that a jump replaced, or the profit since entry as far as it is recent. If it paid for losses in other markets, the
-// other side of this market would pay them after the correction.
-Wide compute_frozen_gain(const Market& market, const Position& position);
+// The gain of `position` that the frozen `mark` shows, and that its correction may take back: the gain since a recent
+// mark that a jump replaced, or the profit since entry as far as it is recent. If it paid for losses in other markets,
+// the other side of this market would pay them after the correction.
+Wide compute_frozen_gain(const Market& market, const Position& position, int64_t mark);
 
 inline Wide compute_kept_profit(const Market& market, const Position& position) {
-  return market.keeps_profit ? compute_frozen_gain(market, position) : 0;
+  return market.keeps_profit ? compute_frozen_gain(market, position, market.get_mark()) : 0;
 }
 
 inline Wide compute_fee(Wide notional, uint32_t fee_ppm) { return divide_up(notional * fee_ppm, ppm_scale); }

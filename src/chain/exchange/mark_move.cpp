@@ -25,14 +25,20 @@ class EquityPath {
     const Wide tick_value = multiply(position.size, market.parameters.tick_lot_value);
     const Wide profit = compute_net_profit(market, position);
     equity_ += profit;
-    start_equity_ += profit - tick_value * compute_moved_ticks(market, move_.step, move_.step_count);
+    const int64_t moved_ticks = compute_moved_ticks(market, move_.step, move_.step_count);
+    start_equity_ += profit - tick_value * moved_ticks;
     if (market.move_funding != 0) {
       const Wide funding = compute_exact_funding(market, position) + position.size * market.move_funding;
       start_equity_ -= divide_up(funding, ppb_scale) - compute_unsettled_funding(market, position);
     }
+    exact_funding_ += position.size * (market.move_funding + market.applied_funding);
     kept_profit_ += compute_kept_profit(market, position);
     const Wide change = tick_value * market.move_ticks;
     (change < 0 ? loss_ : gain_) += change < 0 ? -change : change;
+    if (change != 0 && market.awaits_correction) {
+      const Wide kept_profit = compute_frozen_gain(market, position, market.get_mark() - moved_ticks);
+      corrected_profit_ = corrected_profit_.value_or(0) + std::clamp<Wide>(-change, 0, kept_profit);
+    }
     // Rounding toward the start only delays a loss, but it can withhold one tick of a gain.
     if (change > 0 && std::abs(market.move_ticks) != move_.step_count)
       rounding_ += tick_value < 0 ? -tick_value : tick_value;
@@ -42,7 +48,7 @@ class EquityPath {
   // The step before the first later one at which the spendable equity may be used up. Two lines bound the equity from
   // below: one counts only the losses, and the other also counts the gains less their rounding.
   std::optional<int64_t> find_closing_step() const {
-    const Wide start = start_equity_ - std::clamp<Wide>(equity_, 0, kept_profit_);
+    const Wide start = start_equity_ - compute_floor();
     if (start >= loss_ || !is_moving_) return std::nullopt;
     const int64_t step = std::max(move_.step, start < 0 ? 0 : find_root(start, loss_));
     const Wide equity = start - rounding_;
@@ -52,6 +58,16 @@ class EquityPath {
   }
 
  private:
+  // The equity that the move must leave. Another market's kept profit must not stop a correction, or the group would
+  // close at the wrong mark. So a correction may take back its own kept profit, and only the end of its move counts.
+  Wide compute_floor() const {
+    const Wide floor = std::clamp<Wide>(equity_, 0, kept_profit_);
+    if (!corrected_profit_) return floor;
+    const Wide lowered_floor =
+        std::clamp<Wide>(start_equity_ + divide_up(exact_funding_, ppb_scale) - *corrected_profit_, 0, floor);
+    return start_equity_ + gain_ - loss_ >= lowered_floor ? 0 : lowered_floor;
+  }
+
   // The last step at which `equity` pays for its share of `loss`.
   int64_t find_root(Wide equity, Wide loss) const {
     return static_cast<int64_t>(scale_down(move_.step_count, equity, loss));
@@ -62,6 +78,9 @@ class EquityPath {
   Wide start_equity_;  // At the marks of step 0, after the move's funding.
   Wide equity_;        // At the current marks.
   Wide kept_profit_ = 0;
+  // If the move corrects a kept mark of the group, the formerly kept profit that it takes back.
+  std::optional<Wide> corrected_profit_;
+  Wide exact_funding_ = 0;  // What the move charges, in 10^-9 micro-USD.
   Wide loss_ = 0;
   Wide gain_ = 0;
   Wide rounding_ = 0;
@@ -126,7 +145,8 @@ void advance_marks(State& state, int64_t step) {
     if (market.move_funding != 0) {
       market.funding_drift += compute_funding_drift(market.move_funding);
       market.funding_index += market.move_funding;
-      market.due_funding -= std::exchange(market.move_funding, 0);
+      market.applied_funding = std::exchange(market.move_funding, 0);
+      market.due_funding -= market.applied_funding;
     }
     if (market.move_ticks == 0) continue;
     market.set_mark(market.get_mark() + compute_moved_ticks(market, step, move.step_count) -
@@ -180,8 +200,11 @@ bool continue_move(State& state) {
 void finish_move(State& state) {
   state.move = {};
   for (Market& market : state.markets) {
+    if (market.is_mark_trusted(state.time_ms) && (market.move_ticks != 0 || market.get_mark() == market.get_report()))
+      market.awaits_correction = false;
     market.move_ticks = 0;
     market.move_funding = 0;
+    market.applied_funding = 0;
   }
 }
 
@@ -191,7 +214,7 @@ void move_marks(State& state) {
   close_inherited_bankruptcies(state);
   // A move checks the whole review queue, so it waits until that holds no more than one block's accounts.
   if (!state.move.is_active() && !state.is_review_behind) start_move(state);
-  if (state.move.is_active() && continue_move(state)) finish_move(state);
+  if (!state.move.is_active() || continue_move(state)) finish_move(state);
   derive_reported_markets(state);
 }
 

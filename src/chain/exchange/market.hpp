@@ -90,11 +90,13 @@ struct Market {
   std::array<MarkRange, 2> daily_marks;   // Of the last two days with a report outside a pause, the later first.
   std::array<MarkRange, 2> jump_marks;    // Those of `daily_marks` that a jump replaced. See is_jump().
   bool has_kept_mark = false;             // From the end of a pause until the next report.
+  bool awaits_correction = false;         // From the start of a pause until a move has replaced the mark that it kept.
   int64_t announced_price = 0;            // Of a settlement that waits, or zero.
   int64_t mark = 0;
-  Wide due_funding = 0;    // What finished hours add to `funding_index` in the next move.
-  int64_t move_ticks = 0;  // The signed distance of `mark` in the current move.
-  Wide move_funding = 0;   // The part of `due_funding` that the first step of the current move applies.
+  Wide due_funding = 0;      // What finished hours add to `funding_index` in the next move.
+  int64_t move_ticks = 0;    // The signed distance of `mark` in the current move.
+  Wide move_funding = 0;     // The part of `due_funding` that the first step of the current move applies.
+  Wide applied_funding = 0;  // `move_funding`, from that step to the end of the move.
 
   // Derived from the accounts. `Side::buy` holds the longs.
   MarketId id = 0;

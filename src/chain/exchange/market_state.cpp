@@ -61,6 +61,7 @@ void update_mark_trust(State& state, Market& market) {
   const bool holds_notional = !market.is_mark_trusted(state.time_ms);
   if (std::exchange(market.holds_notional, holds_notional) != holds_notional) state.invalidate_valuations();
   const bool keeps_profit = market.is_mark_frozen(state.time_ms);
+  market.awaits_correction = market.awaits_correction || keeps_profit;
   if (std::exchange(market.keeps_profit, keeps_profit) == keeps_profit) return;
   state.invalidate_valuations();
   if (keeps_profit) queue_kept_profit_reviews(state, market);

@@ -256,23 +256,39 @@ void PauseChecker::record_marks(const Step& step) {
     if (ticks * 10'000 > before.oracle_price.value * parameters.tiers.front().maintenance_margin_bps)
       history.marks_before_jumps.push_back(before.oracle_price);
     const bool is_paused = after.state == MarketState::paused;
+    history.awaited_report = history.awaits_report;
     history.awaits_report = is_paused || (history.awaits_report && after.oracle_time_ms == before.oracle_time_ms);
     history.is_frozen = is_paused || (history.awaits_report && after.is_mark_stale);
   }
 }
 
+Money PauseChecker::compute_doubtful_gain(const Observation& state, const PositionView& position) const {
+  if (position.mode == MarginMode::isolated) return Money(0);
+  const History& history = markets_[position.market];
+  const auto compute_gain = [&](Price mark) {
+    return Money(compute_value(state.markets[position.market], position.mark_price - mark, position.size.value));
+  };
+  Money gain;
+  for (const Price mark : history.marks) gain = std::max(gain, std::min(compute_gain(mark), position.unrealized_pnl));
+  for (const Price mark : history.marks_before_jumps) gain = std::max(gain, compute_gain(mark));
+  return gain;
+}
+
 Money PauseChecker::compute_kept_profit(const Observation& state, AccountIndex account) const {
   Money total;
   for (const PositionView& position : state.accounts[account].positions) {
-    const History& history = markets_[position.market];
-    if (!history.is_frozen || position.mode == MarginMode::isolated) continue;
-    const auto compute_gain = [&](Price mark) {
-      return Money(compute_value(state.markets[position.market], position.mark_price - mark, position.size.value));
-    };
-    Money kept;
-    for (const Price mark : history.marks) kept = std::max(kept, std::min(compute_gain(mark), position.unrealized_pnl));
-    for (const Price mark : history.marks_before_jumps) kept = std::max(kept, compute_gain(mark));
-    total += kept;
+    if (markets_[position.market].is_frozen) total += compute_doubtful_gain(state, position);
+  }
+  return total;
+}
+
+Money PauseChecker::compute_corrected_profit(const Step& step, AccountIndex account) const {
+  Money total;
+  for (const PositionView& position : step.before.accounts[account].positions) {
+    if (!markets_[position.market].awaited_report) continue;
+    const MarketView& market = step.after.markets[position.market];
+    const Money loss(compute_value(market, position.mark_price - market.status.oracle_price, position.size.value));
+    total += std::clamp(loss, Money(0), compute_doubtful_gain(step.before, position));
   }
   return total;
 }
@@ -282,8 +298,8 @@ Result<> PauseChecker::check_step(const Step& step) {
   for (AccountIndex account = 0; account < floors_.size(); ++account) {
     const Money kept_profit = compute_kept_profit(step.before, account);
     Money& floor = floors_[account];
-    floor =
-        kept_profit == Money(0) ? Money(0) : std::min(floor, step.before.accounts[account].cross_equity - kept_profit);
+    const Money equity = step.before.accounts[account].cross_equity - compute_corrected_profit(step, account);
+    floor = kept_profit == Money(0) ? Money(0) : std::min(floor, equity - kept_profit);
     const auto is_order = [](const FillEvent& fill) {
       return fill.type == FillType::maker || fill.type == FillType::taker;
     };

@@ -72,10 +72,14 @@ class PauseChecker {
     std::vector<protocol::Price> marks;
     std::vector<protocol::Price> marks_before_jumps;
     bool awaits_report = false;
+    bool awaited_report = false;  // Before the last step.
     bool is_frozen = false;
   };
 
   void record_marks(const Step& step);
+  protocol::Money compute_doubtful_gain(const Observation& state, const protocol::PositionView& position) const;
+  // The kept profit that `step` takes back by correcting its mark.
+  protocol::Money compute_corrected_profit(const Step& step, AccountIndex account) const;
 
   std::vector<History> markets_;
   std::vector<protocol::Money> floors_;  // By account, minus the kept profit that it spent before the pause.

@@ -34,7 +34,7 @@ void encode_market(Encoder& encoder, const Market& market) {
   }
   encoder.write(market.status.state, market.recent_marks, market.daily_marks, market.has_kept_mark,
                 market.announced_price, market.mark, market.due_funding, market.move_ticks, market.move_funding,
-                market.jump_marks);
+                market.jump_marks, market.awaits_correction, market.applied_funding);
 }
 
 // Calls `visit(account, position, list)` for each list of open orders whose order must be encoded.
@@ -195,7 +195,7 @@ class StateDecoder {
       for (DeleverageRanking& ranking : market.rankings.values) decode_ranking(ranking);
       decoder_.read(market.status.state, market.recent_marks, market.daily_marks, market.has_kept_mark,
                     market.announced_price, market.mark, market.due_funding, market.move_ticks, market.move_funding,
-                    market.jump_marks);
+                    market.jump_marks, market.awaits_correction, market.applied_funding);
     }
     for (const auto& ranges : {market.recent_marks, market.daily_marks, market.jump_marks}) {
       for (const MarkRange& range : ranges) check(range.low > 0 && range.high >= 0, "a recent mark is negative");
@@ -206,9 +206,9 @@ class StateDecoder {
         is_within(market.get_mark(), 0, max_lot_value / market.parameters.tick_lot_value) &&
         is_within(market.get_report(), 0, max_lot_value / market.parameters.tick_lot_value) &&
         (market.get_report() == 0) == (market.get_mark() == 0) && is_within(market.due_funding, max_due_funding) &&
-        is_within(market.move_funding, max_due_funding) && market.status.oracle_time_ms <= state_.time_ms &&
-        is_within(market.funding_index, max_funding_index) && is_within(market.funding_drift, 0, max_money) &&
-        is_within(market.premium_integral, max_premium_integral) &&
+        is_within(market.move_funding, max_due_funding) && is_within(market.applied_funding, max_due_funding) &&
+        market.status.oracle_time_ms <= state_.time_ms && is_within(market.funding_index, max_funding_index) &&
+        is_within(market.funding_drift, 0, max_money) && is_within(market.premium_integral, max_premium_integral) &&
         is_within(market.premium_duration_ms, 0, protocol::funding_interval_ms) &&
         is_within(market.insurance_drawn, 0, market.parameters.insurance_budget.value);
     if (check(is_valid, "a market is invalid")) state_.add_market(std::move(market));

@@ -70,6 +70,7 @@ Refusal Model::set_oracle_price(MarketId market, int64_t price) {
 void Model::update_freeze(MarketId market) {
   Listing& listing = listings_[market];
   const bool is_frozen = listing.state == MarketState::paused || (listing.awaits_report && !is_fresh(market));
+  listing.awaits_correction |= is_frozen;
   if (std::exchange(listing.is_frozen, is_frozen) == is_frozen) return;
   invalidate_valuations();
   for (const int sign : {1, -1}) {

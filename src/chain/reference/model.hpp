@@ -209,6 +209,7 @@ class Model {
 
   // withdrawals.cpp
   Integer get_held_equity(AccountIndex account, MarketId market) const;
+  Integer get_doubtful_gain(AccountIndex account, MarketId market, int64_t mark) const;
   Integer get_kept_profit(AccountIndex account, MarketId market) const;
   Integer get_spendable_equity(AccountIndex account, Group group) const;
   Integer get_usable_equity(AccountIndex account, Group group) const;

@@ -15,7 +15,9 @@ int64_t Model::get_mark_at_step(MarketId market, int64_t step) const {
 // The step before the first later one at which both lower bounds of the group's spendable equity are negative.
 std::optional<int64_t> Model::find_closing_step(AccountIndex account, Group group) const {
   Integer start = group ? get_holding(account, *group).margin : traders_[account].cash;
-  start -= get_equity(account, group) - get_spendable_equity(account, group);
+  Integer corrected_profit;
+  Integer funding;
+  bool is_correction = false;
   Integer loss;
   Integer gain;
   Integer rounding;
@@ -28,10 +30,18 @@ std::optional<int64_t> Model::find_closing_step(AccountIndex account, Group grou
              round_up(holding.size * (listing.funding_index + listing.move_funding - holding.funding_index), billion);
     const Integer change = get_value(market, listing.move_ticks, holding.size);
     (change < 0 ? loss : gain) += abs(change);
+    if (change < 0 && listing.awaits_correction)
+      corrected_profit += std::min<Integer>(-change, get_doubtful_gain(account, market, listing.move_start));
+    funding += holding.size * (listing.move_funding + listing.applied_funding);
+    is_correction |= change != 0 && listing.awaits_correction;
     if (change > 0 && std::abs(listing.move_ticks) < move_.step_count)
       rounding += get_value(market, 1, abs(holding.size));
     is_moving |= listing.move_ticks != 0 || listing.move_funding != 0;
   }
+  Integer floor = get_equity(account, group) - get_spendable_equity(account, group);
+  if (is_correction) floor = std::clamp<Integer>(start + round_up(funding, billion) - corrected_profit, 0, floor);
+  if (is_correction && start + gain - loss >= floor) floor = 0;
+  start -= floor;
   if (!is_moving || start >= loss) return std::nullopt;
 
   const Integer count = move_.step_count;
@@ -101,6 +111,7 @@ void Model::advance_marks(int64_t step) {
     listing.mark = get_mark_at_step(market, step);
     listing.funding_index += listing.move_funding;
     listing.due_funding -= listing.move_funding;
+    listing.applied_funding += listing.move_funding;
     listing.funding_drift += 2 * round_up(abs(std::exchange(listing.move_funding, 0)), billion);
   }
   work_.liquidation -= std::ssize(listings_) / 8;
@@ -129,11 +140,15 @@ bool Model::continue_move() {
 
 void Model::update_marks() {
   if (move_.step_count == 0 && !is_review_behind_) start_move();
-  if (move_.step_count == 0 || !continue_move()) return;
+  if (move_.step_count > 0 && !continue_move()) return;
   move_ = {};
-  for (Listing& listing : listings_) {
+  for (size_t market = 0; market < listings_.size(); ++market) {
+    Listing& listing = listings_[market];
+    if (is_trusted(market) && (listing.move_ticks != 0 || listing.mark == listing.report))
+      listing.awaits_correction = false;
     listing.move_ticks = 0;
     listing.move_funding = 0;
+    listing.applied_funding = 0;
   }
 }
 

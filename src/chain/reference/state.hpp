@@ -174,10 +174,11 @@ struct Listing {
   protocol::MarketState state = protocol::MarketState::trading;
   std::multimap<uint64_t, int64_t> replaced_marks;  // By the height that replaced them.
   std::array<std::set<int64_t>, 2> daily_marks, jump_marks;
-  Integer funding_index, due_funding, move_funding, funding_drift;
+  Integer funding_index, due_funding, move_funding, applied_funding, funding_drift;
   Integer premium_integral, measured_ms;  // Of the current hour.
   bool awaits_report = false;             // Since the end of a pause.
   bool is_frozen = false;                 // A pause keeps the mark from moving.
+  bool awaits_correction = false;         // Until a move has replaced the frozen mark.
   int64_t announced_price = 0;
   BySign<std::set<std::pair<int64_t, AccountIndex>, std::greater<>>> levels;
   BySign<Ranking> rankings;

@@ -20,19 +20,24 @@ Integer Model::get_held_equity(AccountIndex account, MarketId market) const {
 
 // What the position would lose if a frozen mark returned to one that a jump replaced, or to any recent one that is no
 // worse than its entry price.
-Integer Model::get_kept_profit(AccountIndex account, MarketId market) const {
+Integer Model::get_doubtful_gain(AccountIndex account, MarketId market, int64_t mark) const {
   const Listing& listing = listings_[market];
   const Holding& holding = get_holding(account, market);
-  if (!listing.is_frozen || holding.is_isolated || bug_ == Bug::kept_profit_pays_losses) return 0;
   const auto get_gain = [&](const std::set<int64_t>& marks) -> Integer {
     if (marks.empty()) return 0;
-    return get_value(market, listing.mark - (holding.size > 0 ? *marks.begin() : *marks.rbegin()), holding.size);
+    return get_value(market, mark - (holding.size > 0 ? *marks.begin() : *marks.rbegin()), holding.size);
   };
-  const Integer profit = get_profit(account, market) + get_owed_funding(account, market);
+  const Integer profit = get_value(market, mark, holding.size) - holding.size.sign() * holding.entry_notional;
   Integer kept;
   for (const size_t day : {0, 1})
     kept = std::max({kept, get_gain(listing.jump_marks[day]), std::min(profit, get_gain(listing.daily_marks[day]))});
   return kept;
+}
+
+Integer Model::get_kept_profit(AccountIndex account, MarketId market) const {
+  if (!listings_[market].is_frozen || get_holding(account, market).is_isolated || bug_ == Bug::kept_profit_pays_losses)
+    return 0;
+  return get_doubtful_gain(account, market, listings_[market].mark);
 }
 
 // What the group can lose before its positions with a fresh mark close.
