@@ -173,6 +173,7 @@ export class Trader extends EventEmitter<TraderEvents> {
   private readonly client: AccountClient;
   private readonly readContext: ReadContext;
   private closeReason: string | undefined;
+  private connectedAtMs = Infinity;
   private lastFailure = "no validator has answered";
   private reportedState: TraderStatus["state"] = "connecting";
   /** Verified and not yet emitted, in height order. */
@@ -246,7 +247,9 @@ export class Trader extends EventEmitter<TraderEvents> {
         previousEpoch = verifier.latestEpoch;
         return extensionMs;
       };
-      return await this.useLink("connecting", () => Promise.resolve(this), updateExtensionMs);
+      await this.useLink("connecting", () => Promise.resolve(), updateExtensionMs);
+      this.connectedAtMs = performance.now();
+      return this;
     } catch (error) {
       this.close(toError(error).message);
       throw error;
@@ -396,14 +399,13 @@ export class Trader extends EventEmitter<TraderEvents> {
   private readSnapshot(subject: Exclude<ReadSubject, "markets">): Promise<AccountSnapshot>;
   private async readSnapshot(subject: ReadSubject): Promise<AccountSnapshot | MarketsSnapshot> {
     const name = subject === "markets" ? subject : "account";
-    const stallDeadlineMs = performance.now() + Math.min(this.options.timeoutMs ?? Infinity, defaultTimeoutMs) / 2;
     const { session, tracker } = this.client;
     let read: SnapshotRead | undefined;
     const runRound = async (link?: ValidatorLink) => {
-      if (link === undefined && !session.isSynchronized && read === undefined) throw new Error(this.lastFailure);
-      // In a halt, too few validators may be left to show it.
-      if (link !== undefined && !session.isSynchronized && !(link.isStalled && performance.now() > stallDeadlineMs))
-        await this.retryWithNewStatus(link, "the validator has shown no new block");
+      if (!session.isSynchronized && !this.isHaltAssumed(link)) {
+        if (link !== undefined) await this.retryWithNewStatus(link, "the validator has shown no new block");
+        if (read === undefined) throw new Error(this.lastFailure);
+      }
       const minHeight = getMaxHeight(session.head.height, tracker.deliveredHeight, this.readContext.lastReadHeight);
       read ??= new SnapshotRead(this.readContext, subject, minHeight);
       const answer = await read.runRound();
@@ -416,6 +418,13 @@ export class Trader extends EventEmitter<TraderEvents> {
     const result = await this.useLink(`reading the ${name}`, runRound, getExtensionMs, runRound);
     if ("reason" in result) throw new Error(`cannot read the ${name}: ${result.reason}`);
     return result.snapshot;
+  }
+
+  /** Too few validators may be left to show a halt. One is believed if no other has shown a new block for long. */
+  private isHaltAssumed(link: ValidatorLink | undefined): boolean {
+    const { stallHeight, head } = this.client.session;
+    const delayMs = Math.min(this.options.timeoutMs ?? Infinity, defaultTimeoutMs) / 2;
+    return (link?.isStalled ?? stallHeight === head.height) && performance.now() > this.connectedAtMs + delayMs;
   }
 
   /** Fails an attempt of `useLink`. */
@@ -437,18 +446,20 @@ export class Trader extends EventEmitter<TraderEvents> {
   ): Promise<T> {
     const timeoutMs = this.options.timeoutMs ?? defaultTimeoutMs;
     const deadlineMs = performance.now() + timeoutMs;
+    let attemptFailure: string | undefined;
     while (performance.now() < deadlineMs + getExtensionMs()) {
+      attemptFailure = undefined;
       if (this.closeReason !== undefined) throw new Error(this.closeReason);
       const { link } = this.client.session;
       try {
         if (link !== undefined) return await use(link);
         if (useInStall !== undefined && this.client.session.isStalled) return await useInStall();
       } catch (error) {
-        this.lastFailure = toError(error).message;
+        attemptFailure = toError(error).message;
       }
       await sleep(pollIntervalMs);
     }
-    throw new TimeoutError(`${activity} took more than ${timeoutMs} ms: ${this.lastFailure}`);
+    throw new TimeoutError(`${activity} took more than ${timeoutMs} ms: ${attemptFailure ?? this.lastFailure}`);
   }
 
   private readonly reportFailure = (cause: Error, validator: number | undefined): void => {

@@ -204,3 +204,20 @@ test("C47: in a halt, a read needs no primary", async (context) => {
     assert.equal((await trader.readAccount()).balance, balance);
   });
 });
+
+test("C59: a trader that connects in a halt reads while it is between validators", async (context) => {
+  const witness = await connectTrader(context, devnet, keys);
+  const { balance } = await witness.readAccount();
+  let isSilent = false;
+  const isSent = (frame) => !isSilent || decode(TraderMessage, frame).isSubscribed !== true;
+  await runInHalt(witness, () =>
+    runWhilePaused(1, async () => {
+      const openTransport = interceptMessages((message) => message, isSent);
+      const trader = await connectTrader(context, devnet, keys, { openTransport });
+      isSilent = true;
+      await waitUntil("the trader has left its primary", () => trader.getStatus().validator === undefined);
+      assert.equal((await trader.readAccountSummary()).balance, balance);
+      assert.ok((await trader.readMarkets()).height > 0n);
+    }),
+  );
+});
