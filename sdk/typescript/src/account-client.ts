@@ -7,11 +7,13 @@ import { BundleQueue } from "./bundle-queue.js";
 import { BundleSigner } from "./bundle-signer.js";
 import { DropProver } from "./drop-prover.js";
 import { toError, UnknownEpochError, UnsupportedVersionError, VerificationError } from "./errors.js";
+import { MarketsMonitor } from "./markets-monitor.js";
 import { OrderSender } from "./order-sender.js";
 import type { PromisePath } from "./order-sender.js";
 import { OrderTracker } from "./order-tracker.js";
 import { ProgressChecker } from "./progress-checker.js";
 import { RefusalSearch } from "./refusal-search.js";
+import type { ResultCertificate } from "./schema/chain.js";
 import type { MessageOf, Preconfirmation, ProvenMarkets, ProvenUpdates, ValidatorMessage } from "./schema/messages.js";
 import type { AccountUpdate, MarketsSnapshot } from "./schema/trading.js";
 import { Session } from "./session.js";
@@ -22,6 +24,8 @@ import type { LinkContext, ValidatorLink } from "./validator-link.js";
 import { WitnessLinks } from "./witness-links.js";
 
 const requestTimeoutMs = 1000;
+// Validators push the markets at most 100 ms after a change.
+const marketsPushTimeoutMs = 500;
 const retryDelayMs = 50;
 const maxEmptyReplyCount = 10;
 const maxBusyReplyCount = 5;
@@ -51,6 +55,7 @@ export class AccountClient implements SessionHandler {
   private readonly dropProver: DropProver;
   private readonly updateChecker: UpdateChecker;
   private readonly refusalSearch: RefusalSearch;
+  private readonly marketsMonitor = new MarketsMonitor();
   private readonly refusingValidators = new Set<number>();
   private readonly validatorsWithoutUpdates = new Set<number>();
   private firstBusyTimeMs: number | undefined;
@@ -129,6 +134,7 @@ export class AccountClient implements SessionHandler {
 
   onReady(): void {
     this.updateChecker.onReady();
+    this.marketsMonitor.resetDeadline();
     if (this.hasMarketsSubscription) this.session.link?.sendMessage({ kind: "marketsSubscription" });
     this.sender.resendBundles();
     this.queue.scheduleSigning();
@@ -146,6 +152,8 @@ export class AccountClient implements SessionHandler {
       if (message.kind === "provenHeartbeats" && this.session.link !== undefined)
         this.raiseUpdateHeight(this.updateChecker.addHeartbeats(message));
       if (message.kind === "status" && this.session.link !== undefined) this.updateChecker.checkStatus(message);
+      if ((message.kind === "provenHeartbeats" || message.kind === "status") && message.certificate !== undefined)
+        this.checkMarkets(message.certificate);
       if (message.kind === "refusals") this.handleRefusals(message);
     } catch (error) {
       if (!(error instanceof UnknownEpochError)) throw error;
@@ -254,9 +262,20 @@ export class AccountClient implements SessionHandler {
     // The parameters come only when they have changed, so they are kept even if this message cannot be verified.
     if (proven.parameters.length > 0) this.marketParameters = proven.parameters;
     const snapshot = this.context.verifier.verifyMarkets({ ...proven, parameters: this.marketParameters });
+    this.marketsMonitor.onPush(proven.certificate.header);
     if (snapshot.height <= this.marketsHeight) return;
     this.marketsHeight = snapshot.height;
     this.listener.onMarkets(snapshot);
+  }
+
+  private checkMarkets(certificate: ResultCertificate): void {
+    if (!this.hasMarketsSubscription || this.session.link === undefined) return;
+    // The session verifies only the certificates that raise the head.
+    this.context.verifier.verifyCertificate(certificate);
+    const { header } = certificate;
+    const timeoutMs = this.session.scaleTimeout(marketsPushTimeoutMs);
+    if (this.marketsMonitor.detectWithholding(header, timeoutMs, performance.now()))
+      throw new Error(`it has withheld the markets up to height ${header.height}`);
   }
 
   /** Requests updates until a reply adds none and no gap remains. A validator that cannot close the gap is left. */

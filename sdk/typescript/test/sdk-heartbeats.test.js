@@ -12,6 +12,7 @@ import {
   makeOrder,
   readKeys,
   submitUntilSaved,
+  timeoutMs,
 } from "./support.js";
 
 let devnet;
@@ -167,4 +168,17 @@ test("each new oracle report is pushed", async (context) => {
   const [next] = await once(trader, "markets");
   assert.ok(next.height > first.height);
   assert.deepEqual(next.markets[1].parameters, (await trader.readMarkets()).markets[1].parameters);
+});
+
+test("C60: a validator that withholds the markets is left", async (context) => {
+  const alterMessage = (message) => (message.kind === "provenMarkets" ? undefined : message);
+  await waitForFailure(
+    context,
+    /withheld the markets/,
+    () => alterMessage,
+    async (trader) => {
+      trader.subscribeToMarkets();
+      await once(trader, "markets", { signal: AbortSignal.timeout(timeoutMs) });
+    },
+  );
 });

@@ -202,6 +202,7 @@ void Session::adopt_primary(Link& link) {
   is_primary_new_ = true;
   login_retries_.clear();
   for (Account& account : context_.accounts) account.heartbeat_time_ms.reset();
+  markets_monitor_.reset_deadline();
   recovery_.restart_check_timer();
 }
 

@@ -8,6 +8,7 @@
 #include "client/connection_monitor.hpp"
 #include "client/held_promises.hpp"
 #include "client/lag_monitor.hpp"
+#include "client/markets_monitor.hpp"
 #include "client/reader.hpp"
 #include "client/recovery.hpp"
 #include "client/refusal_search.hpp"
@@ -135,10 +136,11 @@ class Session final : public Client,
   Result<> handle(Link& link, const protocol::Certificates& reply);
   Result<> handle(Link& link, const protocol::ProvenHeartbeats& proven);
   Result<> handle(Link& link, protocol::ProvenMarkets& proven);
-  // These three fail if the primary must be left.
+  // These four fail if the primary must be left.
   Result<> check_primary_status(const protocol::Status& status);
   Result<> check_pushed_head(Link& primary, Duration age_sample_interval);
   Result<> check_lag(Duration age);
+  Result<> check_markets(const protocol::ResultHeader& header);
   bool needs_drop_statements(const Account& account) const;
   bool is_known_epoch(protocol::Epoch epoch) const { return context_.get_verifier().find_committee(epoch) != nullptr; }
   void advance_head(const protocol::Hashed<protocol::ResultHeader>& header, Instant time);
@@ -215,6 +217,7 @@ class Session final : public Client,
   bool has_markets_subscription_ = false;
   std::vector<protocol::MarketParameters> pushed_market_parameters_;
   protocol::Height pushed_markets_height_;
+  MarketsMonitor markets_monitor_;
 
   bool is_review_due_ = false;
   // Accounts that more than a third of stake refused to log in, with the height of that round.

@@ -11,6 +11,8 @@ constexpr Duration min_age_sample_interval = 300ms;
 constexpr Duration max_pushed_age = 2s;
 // In block time. It bounds the passes over the accounts.
 constexpr uint64_t heartbeat_check_interval_ms = 100;
+// Validators push the markets at most 100 ms after a change.
+constexpr Duration markets_push_timeout = 500ms;
 
 Result<> Session::handle(Link& link, const protocol::ProvenHeartbeats& proven) {
   const protocol::Hashed<protocol::ResultHeader>& header = proven.certificate.header;
@@ -29,6 +31,7 @@ Result<> Session::handle(Link& link, const protocol::ProvenHeartbeats& proven) {
     deliver_kept_updates(*index);
   }
   is_review_due_ = true;
+  TUVALO_TRY(check_markets(header));
   return check_pushed_head(link, idle_age_sample_interval);
 }
 
@@ -49,6 +52,7 @@ Result<> Session::check_lag(Duration age) {
 Result<> Session::check_primary_status(const protocol::Status& status) {
   const HeadTracker& head = context_.head;
   TUVALO_TRY(check_lag(head.get_age(context_.get_now())));
+  if (status.certificate && is_known_epoch(status.certificate->header.epoch)) TUVALO_TRY(check_markets(status.certificate->header));
   if (status.height < head.get_height() || head.get_time_ms() < next_heartbeat_check_ms_) return {};
   next_heartbeat_check_ms_ = head.get_time_ms() + heartbeat_check_interval_ms;
   for (Account& account : context_.accounts) {
@@ -76,6 +80,12 @@ void Session::subscribe_to_markets() {
   request_poll();
 }
 
+Result<> Session::check_markets(const protocol::ResultHeader& header) {
+  const Duration timeout = monitor_.scale_timeout(markets_push_timeout);
+  if (!has_markets_subscription_ || !markets_monitor_.detect_withholding(header, timeout, context_.get_now())) return {};
+  return make_error("it has withheld the markets up to height {}", header.height);
+}
+
 Result<> Session::handle(Link& link, protocol::ProvenMarkets& proven) {
   if (&link != connector_.get_primary() || !has_markets_subscription_) return {};
   // The parameters come only when they have changed, so they are kept even if this message cannot be verified.
@@ -83,6 +93,7 @@ Result<> Session::handle(Link& link, protocol::ProvenMarkets& proven) {
   pushed_market_parameters_ = proven.parameters;
   if (!is_known_epoch(proven.certificate.header.epoch)) return {};
   const protocol::MarketsSnapshot snapshot = TUVALO_TRY(context_.get_verifier().verify_markets(proven));
+  markets_monitor_.on_push(proven.certificate.header);
   if (snapshot.height <= pushed_markets_height_) return {};
   pushed_markets_height_ = snapshot.height;
   context_.get_listener().on_markets(snapshot);

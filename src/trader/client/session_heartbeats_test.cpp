@@ -424,6 +424,17 @@ TEST_F(HeartbeatTest, ChangedMarketsArePushedAlsoAfterAMoveAndParametersOnlyWhen
   expect_push();
 }
 
+// C60.
+TEST_F(HeartbeatTest, AValidatorThatWithholdsTheMarketsIsLeftWithinTwoSeconds) {
+  trader.client->subscribe_to_markets();
+  chain.loop.run_for(3s);
+  filter_own_messages([](const auto& message) { return !is_of<protocol::ProvenMarkets>(message); });
+  chain.markets[0].status.oracle_price = protocol::Price(9);
+  chain.loop.run_for(2s);
+  EXPECT_THAT(trader.errors, ElementsAre(HasSubstr("withheld the markets")));
+  EXPECT_EQ(encode(trader.pushed_markets.back().markets), encode(chain.markets));
+}
+
 TEST_F(HeartbeatTest, AForgedPushOfTheMarketsIsRejected) {
   intercept_messages<protocol::ProvenMarkets>(chain, 1, [](protocol::ProvenMarkets& markets) {
     markets.statuses.at(0).oracle_price = protocol::Price(9);
