@@ -27,3 +27,20 @@ test("C39, C45: cancel-all succeeds without any confirmed read, and one validato
   const balance = await runCommand("balance");
   assert.equal(balance.exitCode, 0, balance.errors);
 });
+
+test("C62: if the only validator that answers has restarted in a halt, the error has its height and age", async (context) => {
+  const devnet = await Devnet.start("--traders", 1, "--markets", 1, "--observers", 0, "--proof-profile", "none");
+  context.after(() => devnet.stop());
+  await devnet.runCommand("down");
+  await devnet.runCommand("start", "--validator", 1);
+  const { http_url: url } = (await devnet.readNodes()).validators[1];
+  await waitUntil("validator 1 answers", async () => (await fetch(`${url}/v1/status`)).ok);
+  // Each terminal tries the validators in another order.
+  const runs = Array.from({ length: 4 }, () =>
+    runTuvaloToExit(["balance", "--devnet", devnet.directory, "--trader", 0, "--timeout", 8]),
+  );
+  for (const { exitCode, errors } of await Promise.all(runs)) {
+    assert.equal(exitCode, 1);
+    assert.match(errors, /catching_up: finalized height is \d+, with age \d+ ms/);
+  }
+});

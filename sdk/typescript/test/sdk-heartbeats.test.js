@@ -182,3 +182,26 @@ test("C60: a validator that withholds the markets is left", async (context) => {
     },
   );
 });
+
+test("C63: a status with the certificate of another height is rejected", async (context) => {
+  const makeAlterMessage = () => {
+    let isLoggedIn = false;
+    return (message) => {
+      isLoggedIn ||= message.kind === "provenHeartbeats";
+      const isForged = isLoggedIn && message.kind === "status" && message.certificate !== undefined;
+      return isForged ? { ...message, height: message.height + 1n } : message;
+    };
+  };
+  await waitForFailure(context, /certificate of another/, makeAlterMessage, (trader) => waitForUpdate(context, trader));
+});
+
+test("known issue C61: a first validator that never sends a heartbeat is left", async (context) => {
+  const trader = await connectThrough(context, (message) =>
+    message.kind === "provenHeartbeats" ? undefined : message,
+  );
+  await waitForUpdate(context, trader);
+  const { height } = trader.getStatus();
+  await waitUntil("100 blocks have passed", () => trader.getStatus().height > height + 100n);
+  const isAccused = trader.failures.some(({ message }) => message.includes("withheld a heartbeat"));
+  assert.throws(() => assert.ok(isAccused), { actual: false });
+});

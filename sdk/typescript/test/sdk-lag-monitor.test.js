@@ -19,3 +19,11 @@ test("the lag monitor follows the shared scenarios", async () => {
   }
   assert.ok(statusCount > 0);
 });
+
+test("known issue C63: a validator that admits its lag is left once that lag is 2 s", () => {
+  const monitor = new LagMonitor(100_000, 0);
+  monitor.onResult(100_000, 0);
+  // Each block is 2.1 s old when it is shown, and the validator says so.
+  const isLeft = [2100, 2500].some((nowMs) => monitor.detectLag(100_000 + nowMs - 2100, 2000, nowMs));
+  assert.throws(() => assert.ok(isLeft), { actual: false });
+});

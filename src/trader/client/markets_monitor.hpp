@@ -1,5 +1,6 @@
-// Finds that the client's validator withholds pushes of the markets. Every result certifies their hash, so one that differs
-// from that of the last push shows that a push is owed. A pure state machine, whose TypeScript twin runs the same scenarios.
+// Finds that the client's validator withholds pushes of the markets. Every result certifies their hash, so one that
+// differs from that of the last push shows that a push is owed. A pure state machine, whose TypeScript twin runs the
+// same scenarios.
 #pragma once
 
 #include <optional>

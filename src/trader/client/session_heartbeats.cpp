@@ -52,7 +52,8 @@ Result<> Session::check_lag(Duration age) {
 Result<> Session::check_primary_status(const protocol::Status& status) {
   const HeadTracker& head = context_.head;
   TUVALO_TRY(check_lag(head.get_age(context_.get_now())));
-  if (status.certificate && is_known_epoch(status.certificate->header.epoch)) TUVALO_TRY(check_markets(status.certificate->header));
+  if (status.certificate && is_known_epoch(status.certificate->header.epoch))
+    TUVALO_TRY(check_markets(status.certificate->header));
   if (status.height < head.get_height() || head.get_time_ms() < next_heartbeat_check_ms_) return {};
   next_heartbeat_check_ms_ = head.get_time_ms() + heartbeat_check_interval_ms;
   for (Account& account : context_.accounts) {
@@ -82,7 +83,8 @@ void Session::subscribe_to_markets() {
 
 Result<> Session::check_markets(const protocol::ResultHeader& header) {
   const Duration timeout = monitor_.scale_timeout(markets_push_timeout);
-  if (!has_markets_subscription_ || !markets_monitor_.detect_withholding(header, timeout, context_.get_now())) return {};
+  if (!has_markets_subscription_ || !markets_monitor_.detect_withholding(header, timeout, context_.get_now()))
+    return {};
   return make_error("it has withheld the markets up to height {}", header.height);
 }
 

@@ -16,6 +16,7 @@ struct SharedStatus {
   ClientStatus status;
   std::optional<bool> is_authorized;
   std::string connection_error;
+  std::string catch_up_error;  // It has a height and its age, which other validators' errors must not hide.
 };
 
 // A longer wait would overflow its deadline.
@@ -132,8 +133,10 @@ class ThreadedTrader final : public Trader, public Listener {
         lock, deadline, [&] { return shared_->is_authorized && shared_->status.state != ClientState::connecting; });
     if (!is_connected) {
       const std::string& cause = shared_->connection_error;
-      return make_error("no validator took the login within {} ms{}{}", options.connect_timeout / 1ms,
-                        cause.empty() ? "" : "; last error: ", cause);
+      const std::string earlier_cause = shared_->catch_up_error != cause ? shared_->catch_up_error : "";
+      return make_error("no validator took the login within {} ms{}{}{}{}", options.connect_timeout / 1ms,
+                        cause.empty() ? "" : "; last error: ", cause,
+                        earlier_cause.empty() ? "" : "; earlier: ", earlier_cause);
     }
     if (!*shared_->is_authorized)
       return make_error("the key is not authorized for account {}", crypto::format_account_id(account_id_));
@@ -298,7 +301,12 @@ class ThreadedTrader final : public Trader, public Listener {
   }
   void on_connection_error(const Error& error) override {
     listener_.on_connection_error(error);
-    update_shared([&](SharedStatus& shared) { shared.connection_error = error.message; });
+    const bool is_catching_up =
+        error.message.find(get_name(protocol::DisconnectReason::catching_up)) != std::string::npos;
+    update_shared([&](SharedStatus& shared) {
+      shared.connection_error = error.message;
+      if (is_catching_up) shared.catch_up_error = error.message;
+    });
   }
 
   net::SystemRuntime runtime_;
