@@ -153,16 +153,16 @@ contract TuvaloBridge is BridgeAuthority, ReentrancyGuard {
 
     /// @notice Pays what is left of each withdrawal, in order, as far as the limits allow. Anyone may call it.
     /// @dev A paid withdrawal or a failed transfer does not revert, so neither can block the rest of a batch.
+    /// @return totalAmount The sum paid, with the fees. A simulated call thus tells whether a retry would pay.
     function payWithdrawals(
         uint64 withdrawalCount,
         bytes32 withdrawalRoot,
         Withdrawal[] calldata withdrawals
-    ) external whenUnlocked nonReentrant {
+    ) external whenUnlocked nonReentrant returns (uint256 totalAmount) {
         uint64 payoutTime = payoutTimes[generation][withdrawalRoot];
         require(payoutTime != 0, UnknownCheckpoint(withdrawalRoot));
         require(block.timestamp >= payoutTime, DisputePeriodOpen(payoutTime));
         uint256 availableAmount = getAvailableAmount();
-        uint256 totalAmount = 0;
         uint256 totalFee = 0;
         for (uint256 index = 0; index < withdrawals.length; ++index) {
             Withdrawal calldata withdrawal = withdrawals[index];

@@ -68,6 +68,25 @@ checks again only at a new block, so the harness now polls by hash. It also took
 What held: the 15 BIP-340 vectors with 32-byte messages; 768 single-character variants of an account id; trees of 1 to 33 leaves, with 561 wrong indexes; a
 lock (6.0 million gas) and a recovery (4.4 million) by 256 validators at the largest stake. The code is 15,258 bytes, against a limit of 24,576.
 
+### Second review
+
+An independent tester (a model) read the three later changes, and found no defect in them.
+
+| Change | What was checked |
+|---|---|
+| The relay fee | For any split of a withdrawal into parts, the recipient gets the first `amount - relayFee` and the senders the rest. A refused transfer records nothing and earns nothing. The fee counts toward both limits and `_totalPaid`, and its transfer is the last step inside the reentrancy guard |
+| `getSummary()` | It only reads. Each counter changes in the call that emits its log, and `_totalPaid` cannot overflow in fewer than 2^64 payments |
+| The log of the first set | It creates no `handovers` entry, so that epoch cannot be activated again. An invalid set reverts the deployment with its log |
+
+It noted four properties, none of which lets anyone take another's money:
+
+- A withdrawal of `relayFee` pays no fee, while one of 1 micro-USD more gives its recipient 1 micro-USD. The fee has no upper bound, so the docs now tell each firm to check the options.
+- Whoever sends the last part gets the whole fee, and anyone can front-run a relayer for it.
+- A forfeited fee stays in the contract and also counts as paid, so it is a surplus that hides as much of a false deposit.
+- A sender can starve a transfer of gas and still finish the call only if that transfer costs about 64 times the rest of the call. Retries ([B5](../bugs/b5-refused-transfer-not-retried.md)) now make that harmless.
+
+The tester then changed one thing, which nobody else has read: `payWithdrawals` returns the sum that it paid.
+
 ### Accepted risks
 
 - **A third of the governing set can freeze the funds indefinitely, also after it has left the chain.** Confirmed: a departed validator with 34% locked before

@@ -40,7 +40,7 @@ A set enters the state when it is announced, a few blocks before its epoch. A va
 
 A fee on the chain would change the note's amount, the reference model and both SDKs, and the chain would have to learn who relayed. The contract takes it instead, as the last
 part of a withdrawal, so a relayer earns nothing from a recipient that was not paid, and a trader who redeems keeps it. With the counters, a withdrawal rose from 89,000 to 90,000 gas,
-and a checkpoint from 257,000 to 262,000. The third change to the contract is a log of the first set, so that the logs hold every set. The reviewer had read none of the three.
+and a checkpoint from 257,000 to 262,000. The third change to the contract is a log of the first set, so that the logs hold every set. [bridge-contract.md](bridge-contract.md#second-review) has the review of the three.
 
 ## When to lock
 
@@ -63,3 +63,9 @@ With 21 validators and 21 bridges on the same 3 cores of an overloaded host, 12 
 
 The one failure of the first test run was the devnet's. anvil restarts its clock from the host's, so after a test had advanced it, time ran backwards and the contract's rate limit
 reverted with an underflow. The devnet now starts it at the saved block's time.
+
+## Independent test
+
+An independent tester (a model) found or fixed B1 to B15 in [the bugs](../bugs/), of which B13 and B14 are open. It then ran 4 validators for 200 s with 52 deposits and 90 withdrawals, under an hourly limit of 300 USD, a blocked recipient,
+33 reorganizations, 21 kills, pauses or wipes of processes, 9 damaged files and 9 outages of an RPC proxy that also lagged, and omitted, repeated and reordered logs. Every balance matched to the micro-USD, with 18 partial payments and no lock.
+Deposits of 2^52 micro-USD, deposits to unknown accounts and operators, three set changes during an outage of the EVM node, 3,000 random signature requests and peers that answer slowly or with garbage showed no defect.

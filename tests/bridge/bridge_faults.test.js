@@ -4,8 +4,6 @@ import { readFile, writeFile } from "node:fs/promises";
 import { dirname, join } from "node:path";
 import { test } from "node:test";
 
-import { privateKeyToAddress } from "viem/accounts";
-
 import { runTuvalo, waitUntil } from "../harness/devnet.js";
 import { fetchJson, runAsOperator } from "../harness/observations.js";
 import { usd } from "./bridge_testing.js";
@@ -158,8 +156,6 @@ async function checkSetChange(bridged, ledger) {
   const fetchOperator = async () =>
     (await fetchJson(`${bridged.validators[0].http_url}/v1/staking`)).operators.find(({ index }) => index === 3);
   const { operator_id: operatorId } = await fetchOperator();
-  const wallet = privateKeyToAddress((await readFile(bridged.evm.wallet_key_file, "utf8")).trim());
-  await bridged.token.send("mint", wallet, 400n * usd);
   await runTuvalo("contract", "deposit", 400, "--operator", "--account", operatorId, ...bridged.walletOptions);
   await bridged.client.mine({ blocks: finalityBlockCount });
   await waitUntil("the operator is credited", async () => (await fetchOperator()).balance_micro_usd === 400e6);

@@ -1,12 +1,15 @@
 // Money enters and leaves a devnet through the contract, as traders and operators move it.
 import assert from "node:assert/strict";
+import { readFile, writeFile } from "node:fs/promises";
 import { test } from "node:test";
 
+import { compileContracts } from "../../contracts/compile.js";
 import { connectTrader, readKeys } from "../../sdk/typescript/test/support.js";
 import { runTuvalo, waitUntil } from "../harness/devnet.js";
 import { fetchJson } from "../harness/observations.js";
 import { usd } from "./bridge_testing.js";
 import { BridgedDevnet, relayFee } from "./devnet_testing.js";
+import { Contract } from "./evm_client.js";
 
 const disputeSeconds = 600;
 const [recipient, secondRecipient] = ["ab", "cd"].map((byte) => `0x${byte.repeat(20)}`);
@@ -56,6 +59,26 @@ async function checkRelayedWithdrawal(bridged) {
   assert.deepEqual([status.state, status.recipient, status.paid_micro_usd], ["paid", recipient, 250e6]);
 }
 
+/** TestToken has the storage layout of the devnet's token, so its code can replace that token's. */
+async function checkRefusedTransfer(bridged) {
+  const { client, evm } = bridged;
+  const { abi, bytecode } = compileContracts(["tests/bridge/TestContracts.sol"]).TestToken;
+  await client.setCode({ address: evm.token, bytecode: (await client.call({ data: bytecode })).data });
+  const token = new Contract(client, abi, evm.token);
+  await token.send("setTransferResult", true);
+  await token.send("setBlocked", recipient, true);
+  const previousBalance = await bridged.getTokenBalance(recipient);
+
+  const ids = [await bridged.withdraw(0, 20, evm.contract), await bridged.withdraw(0, 30, recipient)];
+  await bridged.waitForWithdrawal(ids[1], "in_dispute");
+  await bridged.advanceTime(disputeSeconds);
+  const url = `${bridged.bridges[0].url}/v1/withdrawals/${ids[1]}`;
+  await waitUntil("the token refuses the transfer", async () => (await fetchJson(url))?.has_failed_transfer);
+  await token.send("setBlocked", recipient, false);
+  await bridged.waitForWithdrawal(ids[1], "paid");
+  assert.equal(await bridged.getTokenBalance(recipient), previousBalance + 30n * usd - relayFee);
+}
+
 async function checkRedemptionByTrader(bridged) {
   for (const { index } of bridged.bridges) await bridged.configureBridge(index, "is_relaying", false);
   const id = await bridged.withdraw(1, 40, secondRecipient);
@@ -87,6 +110,18 @@ async function checkRedemptionAboveLimit(bridged) {
   assert.equal(await bridged.getTokenBalance(secondRecipient), 200n * usd - 2n * relayFee);
 }
 
+async function checkDeploymentOptions(bridged) {
+  const { config_file: path } = bridged.bridges[0];
+  await writeFile(`${path}.new`, (await readFile(path, "utf8")).replace(/^contract = .*$/m, 'contract = ""'));
+  const files = ["--config", `${path}.new`, "--bytecode", `${process.env.TUVALO_CONTRACTS_DIRECTORY}/TuvaloBridge.hex`];
+  const amounts = ["--hourly-limit", 1, "--daily-limit", 1, "--relay-fee", 1, "--first-deposit-id", 0];
+  const deploy = (...options) =>
+    runTuvalo("contract", "deploy", ...files, ...amounts, "--token", bridged.evm.token, ...options);
+  await assert.rejects(deploy(), /--first-deposit-id is 0, expected more than/);
+  await assert.rejects(deploy("--lock-stake-bps", 5_000), /expected 1 to 3333/);
+  await assert.rejects(deploy("--dispute-seconds", 0), /expected at least 1/);
+}
+
 test("a bridged devnet", async (context) => {
   const bridged = await BridgedDevnet.start(context, "--dispute-seconds", disputeSeconds, "--handover-seconds", 1_000);
   await context.test("credits a deposit once it is final", (inner) => checkDepositsAwaitFinality(bridged, inner));
@@ -95,6 +130,8 @@ test("a bridged devnet", async (context) => {
     await Promise.all([checkRelayedWithdrawal(bridged), bridged.devnet.runCommand("deposit", 30, "--trader", 1)]);
     await bridged.waitForBalance(1, balance + 30n * usd);
   });
+  await context.test("refuses to deploy a contract that reuses deposit ids", () => checkDeploymentOptions(bridged));
+  await context.test("retries a transfer once the token accepts it", () => checkRefusedTransfer(bridged));
   await context.test("lets a trader redeem a withdrawal that nobody relays", () => checkRedemptionByTrader(bridged));
   await context.test("pays a withdrawal above the limit in parts", () => checkRedemptionAboveLimit(bridged));
 });

@@ -87,6 +87,30 @@ async function checkFalseDeposit(bridged) {
   await waitForLock(bridged, /credited more than the contract received/);
 }
 
+/** The bridges are paused, so that they see as many deposits before the reorganization as after it. */
+async function checkReplacedFinalDeposit(bridged) {
+  const { client, contract } = bridged;
+  const traders = [await bridged.readTrader(0), await bridged.readTrader(1)];
+  const id = await client.snapshot();
+  await contract.send("deposit", traders[0].account, 100n * usd);
+  await client.mine({ blocks: 4 });
+  await bridged.waitForBalance(0, traders[0].balance + 100n * usd);
+  const head = await client.getBlockNumber();
+  for (const { pid } of bridged.bridges) process.kill(pid, "SIGSTOP");
+  try {
+    await client.revert({ id });
+    await contract.send("deposit", traders[1].account, 100n * usd);
+    await waitUntil("the new chain is longer", async () => {
+      await client.mine({ blocks: 4 });
+      return (await client.getBlockNumber()) > head;
+    });
+  } finally {
+    for (const { pid } of bridged.bridges) process.kill(pid, "SIGCONT");
+  }
+  await waitForLock(bridged, /with other contents/);
+  await recover(bridged, "fourth-recovery");
+}
+
 async function checkOperatorLock(bridged) {
   const submit = await bridged.signProposal("lock", [0, 3], "propose-lock");
   await submit();
@@ -105,5 +129,6 @@ test("stolen consensus keys take nothing", async (context) => {
   await context.test("by a checkpoint", () => checkForgedCheckpoint(bridged, thief, stolenSet));
   await context.test("by a handover", () => checkForgedHandover(bridged, thief, stolenSet));
   await context.test("while operator keys have locked the contract", () => checkOperatorLock(bridged));
+  await context.test("and neither does a reorganization of final blocks", () => checkReplacedFinalDeposit(bridged));
   await context.test("by a false deposit", () => checkFalseDeposit(bridged));
 });

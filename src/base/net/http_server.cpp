@@ -15,6 +15,7 @@ namespace http = beast::http;
 
 using RequestParser = BoundedParser<true>;
 
+constexpr size_t max_accept_batch_count = 64;
 constexpr int max_kernel_unsent_bytes = 64 << 10;
 constexpr std::string_view continue_response = "HTTP/1.1 100 Continue\r\n\r\n";
 
@@ -257,6 +258,7 @@ class BeastServer final : public HttpServer {
 
   Result<> start() {
     acceptor_ = TUVALO_TRY(open_acceptor(workers_.front().context, options_.address, false));
+    acceptor_->non_blocking(true);
     options_.address.port = acceptor_->local_endpoint().port();
     accept_next();
     for (Worker& worker : workers_) {
@@ -277,19 +279,34 @@ class BeastServer final : public HttpServer {
     std::thread thread;
   };
 
+  Worker& get_next_worker() { return workers_[accepted_count_ % workers_.size()]; }
+
+  // Each asynchronous accept waits for a turn of every busy connection, so one at a time cannot drain a backlog.
+  void accept_backlog() {
+    for (size_t count = 0; count < max_accept_batch_count; ++count) {
+      ErrorCode error;
+      Worker& worker = get_next_worker();
+      Tcp::socket socket = acceptor_->accept(worker.context, error);
+      if (error) return;
+      start_session(worker, std::move(socket));
+    }
+  }
+
   void accept_next() {
-    Worker& worker = workers_[accepted_count_++ % workers_.size()];
+    Worker& worker = get_next_worker();
     acceptor_->async_accept(worker.context, [this, &worker](ErrorCode error, Tcp::socket socket) {
       if (error) {
         retry_timer_.expires_after(accept_retry_delay);
         return retry_timer_.async_wait([this](ErrorCode) { accept_next(); });
       }
       start_session(worker, std::move(socket));
+      accept_backlog();
       accept_next();
     });
   }
 
   void start_session(Worker& worker, Tcp::socket socket) {
+    ++accepted_count_;
     ErrorCode ignored;
     Address remote_address = to_address(socket.remote_endpoint(ignored));
     auto slot = connections_.add_connection(remote_address.host);

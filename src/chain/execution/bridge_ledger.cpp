@@ -27,9 +27,16 @@ void BridgeLedger::add_inflow(uint64_t amount_micro_usd) {
 }
 
 void BridgeLedger::append_withdrawals(std::span<const WithdrawalAuthorization> authorizations) {
+  if (!is_connected_ && withdrawals_.size() + authorizations.size() > max_retained_withdrawal_count) restart_tree();
   for (const WithdrawalAuthorization& authorization : authorizations) tree_.append(compute_hash(authorization));
   withdrawals_.insert(withdrawals_.end(), authorizations.begin(), authorizations.end());
-  if (!is_connected_ && withdrawals_.size() > max_retained_withdrawal_count) evict_withdrawals(eviction_count);
+}
+
+void BridgeLedger::restart_tree() {
+  for (const WithdrawalAuthorization& authorization : withdrawals_)
+    inflow_micro_usd_ -= std::min<uint64_t>(inflow_micro_usd_, authorization.amount.value);
+  withdrawals_.clear();
+  tree_ = {};
 }
 
 void BridgeLedger::evict_withdrawals(size_t count) {

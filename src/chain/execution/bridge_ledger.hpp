@@ -42,6 +42,7 @@ struct BridgeView {
   protocol::ChainId chain_id{};
   protocol::Height height;
   bool is_current = false;  // If false, the chain may have withdrawals and sets that this view lacks.
+  std::optional<protocol::ValidatorIndex> validator_index;  // of the validator that answers, if it is a member
   uint64_t inflow_micro_usd = 0;
   uint64_t withdrawal_count = 0;
   protocol::Hash withdrawal_root{};
@@ -51,14 +52,15 @@ struct BridgeView {
   BridgeSets sets;
   std::map<protocol::ValidatorIndex, protocol::BridgeReport> reports;
   std::vector<DepositStatus> deposit_statuses;
-  TUVALO_FIELDS(chain_id, height, is_current, inflow_micro_usd, withdrawal_count, withdrawal_root, evicted_withdrawals,
-                withdrawals, sets, reports, deposit_statuses)
+  std::optional<uint64_t> last_deposit_id;  // the highest that is credited
+  TUVALO_FIELDS(chain_id, height, is_current, validator_index, inflow_micro_usd, withdrawal_count, withdrawal_root, evicted_withdrawals,
+                withdrawals, sets, reports, deposit_statuses, last_deposit_id)
 };
 
 // A chain is "connected" from the first block in which a quorum has sent a BridgeReport.
 class BridgeLedger {
  public:
-  // At this count a connected chain refuses withdrawals, and any other evicts the oldest.
+  // At this count a connected chain refuses withdrawals, and any other starts an empty tree.
   static constexpr size_t max_retained_withdrawal_count = size_t{1} << 18;
   // Evictions wait for this many, so a bridge that restarts rarely needs its peers.
   static constexpr size_t eviction_count = 4096;
@@ -92,9 +94,12 @@ class BridgeLedger {
 
  private:
   void evict_withdrawals(size_t count);
+  // The contract will never pay the leaves so far, which keep their proof files. Requires !is_connected().
+  void restart_tree();
 
   bool is_connected_ = false;
-  uint64_t inflow_micro_usd_ = 0;  // the genesis stake and insurance fund, and every deposit credited in version 4
+  // What the chain owed when version 4 began, and every deposit since, less the withdrawals of abandoned trees.
+  uint64_t inflow_micro_usd_ = 0;
   crypto::MerkleAccumulator tree_;
   crypto::MerkleAccumulator evicted_;
   std::vector<protocol::WithdrawalAuthorization> withdrawals_;  // the leaves after those of `evicted_`

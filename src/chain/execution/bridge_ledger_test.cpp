@@ -110,5 +110,44 @@ TEST_F(BridgeLedgerTest, AConnectedChainEvictsOnlyWhatAQuorumHasStored) {
   EXPECT_EQ(ledger.make_view(10'000).withdrawals.size(), max_bridge_page_count);
 }
 
+TEST_F(BridgeLedgerTest, AChainWithoutBridgesRestartsAFullTreeAndStaysConnectable) {
+  BridgeLedger ledger;
+  ledger.add_inflow(1'000'000);
+  const WithdrawalAuthorization withdrawal{.amount = Money(2)};
+  ledger.append_withdrawals(std::vector(BridgeLedger::max_retained_withdrawal_count, withdrawal));
+  EXPECT_EQ(ledger.make_view(0).withdrawal_count, BridgeLedger::max_retained_withdrawal_count);
+  ledger.append_withdrawals({&withdrawal, 1});
+  const BridgeView view = ledger.make_view(0);
+  EXPECT_EQ(view.withdrawals.size(), 1);
+  EXPECT_EQ(view.withdrawal_root, crypto::compute_merkle_root(std::vector{compute_hash(withdrawal)}));
+  EXPECT_EQ(view.inflow_micro_usd, 1'000'000 - 2 * BridgeLedger::max_retained_withdrawal_count);
+}
+
+class UpgradedBridgeLedgerTest : public StakingTest {
+ protected:
+  UpgradedBridgeLedgerTest() : StakingTest(last_frozen_version) {}
+
+  uint64_t get_inflow() const {
+    State state = chain.state;
+    state.migrate();
+    return state.get_bridge_view({}).inflow_micro_usd;
+  }
+};
+
+TEST_F(UpgradedBridgeLedgerTest, TheInflowStartsFromWhatTheChainOwes) {
+  ASSERT_TRUE(chain.state.is_frozen());
+  const Money genesis_funds = to_usd(50'000) + make_staking_genesis().insurance_fund;
+  EXPECT_EQ(get_inflow(), genesis_funds.value);
+  const crypto::TraderKeys trader = chain.add_trader(0);
+  const Money trader_deposit = to_usd(100'000);
+  chain.deposit(AccountId{9}, to_usd(300));
+  fund(1, 10);
+  ASSERT_EQ(run_request(1, Withdraw{to_usd(4), make_external_address({1})}), "ok");
+  ASSERT_EQ(chain.run_order(chain.submit(trader, Withdraw{to_usd(7), make_external_address({1})})), "ok");
+  ASSERT_EQ(run_evidence(make_double_signature(2)), "ok");
+  ASSERT_TRUE(chain.state.is_frozen());
+  EXPECT_EQ(get_inflow(), (genesis_funds + trader_deposit + to_usd(300 + 10 - 4 - 7)).value);
+}
+
 }  // namespace
 }  // namespace tuvalo::execution

@@ -25,6 +25,7 @@ class DepositTracker {
   // could credit a deposit to another account that has the same one, and no bridge would see the conflict.
   void extend_checksum(const protocol::Deposit& deposit);
   bool is_credited(uint64_t id) const { return credited_ids_.contains(id); }
+  std::optional<uint64_t> get_last_credited_id() const { return credited_ids_.get_last(); }
   // Whether the id of `deposit` was credited with these contents. Returns nothing if the id is not credited, or was
   // credited in version 1, which kept no contents.
   std::optional<bool> matches_credited(const protocol::Deposit& deposit) const;

@@ -65,6 +65,7 @@ BridgeView State::get_bridge_view(const BridgeRequest& request) const {
   BridgeView view = data.bridge.make_view(request.first_withdrawal_index);
   view.chain_id = data.chain_id;
   view.height = data.cursor.height;
+  view.last_deposit_id = data.deposits.get_last_credited_id();
   for (const Deposit& deposit : request.deposits) {
     const bool is_match = data.deposits.matches_credited(deposit).value_or(false);
     view.deposit_statuses.push_back(!data.deposits.is_credited(deposit.id) ? DepositStatus::uncredited

@@ -1,6 +1,7 @@
 #include "bridge/contract_reader.hpp"
 
 #include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
 
 namespace tuvalo::bridge {
 
@@ -119,8 +120,27 @@ Result<ContractSummary> ContractReader::fetch_summary(uint64_t block) {
   return summary;
 }
 
+void ContractReader::restart_scan() {
+  final_history_ = {.next_block = first_block_};
+  final_block_.reset();
+  mismatch_count_ = 0;
+  ++scan_number_;
+}
+
+// The counters cannot reveal a reorganization that replaces final deposits with as many others.
+Result<> ContractReader::advance_final_block(const BlockHeader& final_block) {
+  if (final_block_ && final_block_->hash != final_block.hash &&
+      final_block_->hash != TUVALO_TRY(rpc_.fetch_block(format_quantity(final_block_->number))).hash) {
+    spdlog::error("the EVM node has replaced the final block {}; reading all logs again", final_block_->number);
+    restart_scan();
+  }
+  if (!final_block_ || final_block_->number < final_block.number) final_block_ = final_block;
+  return {};
+}
+
 Result<ContractStatePtr> ContractReader::poll_state() {
-  const uint64_t final_number = TUVALO_TRY(rpc_.fetch_block("finalized")).number;
+  const BlockHeader final_block = TUVALO_TRY(rpc_.fetch_block("finalized"));
+  const uint64_t final_number = final_block.number;
   const BlockHeader head = TUVALO_TRY(rpc_.fetch_block("latest"));
   if (head.number < final_number || head.number + 1 < final_history_.next_block)
     return make_error("the EVM node lags: its latest block {} precedes a final one", head.number);
@@ -128,6 +148,7 @@ Result<ContractStatePtr> ContractReader::poll_state() {
   if (state_ && state_->head.hash == head.hash && !has_new_final_block) return state_;
 
   state_.reset();
+  TUVALO_TRY(advance_final_block(final_block));
   if (!TUVALO_TRY(apply_logs(final_history_, final_number, max_poll_page_count))) return nullptr;
   ContractState state{.head = head,
                       .summary = TUVALO_TRY(fetch_summary(head.number)),
@@ -137,15 +158,10 @@ Result<ContractStatePtr> ContractReader::poll_state() {
   if (!final_history_.sets.empty()) state.final_governing_set = *final_history_.sets.begin();
   TUVALO_TRY(apply_logs(state.history, head.number, SIZE_MAX));
   if (list_counters(state.history) != state.summary.counters) {
-    if (++mismatch_count_ >= max_mismatch_count) {
-      final_history_ = {.next_block = first_block_};
-      mismatch_count_ = 0;
-      ++scan_number_;
-    }
+    if (++mismatch_count_ >= max_mismatch_count) restart_scan();
     return make_error(
         "the logs from EVM block {} give the counters {}, but the contract has {}: the node omitted logs, or "
-        "first_block "
-        "is too high",
+        "first_block is too high",
         first_block_, list_counters(state.history), state.summary.counters);
   }
   mismatch_count_ = 0;

@@ -86,6 +86,9 @@ class ContractReader {
  private:
   // Returns false if it stopped before `last_block` after `max_page_count` pages.
   Result<bool> apply_logs(ContractHistory& history, uint64_t last_block, size_t max_page_count);
+  // Restarts the scan if the node no longer has `final_block_`, and then moves that to `final_block`.
+  Result<> advance_final_block(const evm::BlockHeader& final_block);
+  void restart_scan();
   Result<ContractSummary> fetch_summary(uint64_t block);
 
   evm::RpcClient& rpc_;
@@ -93,6 +96,7 @@ class ContractReader {
   uint64_t first_block_;
   uint64_t page_blocks_ = max_page_blocks;
   ContractHistory final_history_;
+  std::optional<evm::BlockHeader> final_block_;  // `final_history_` has the logs of no block after it.
   ContractStatePtr state_;
   size_t mismatch_count_ = 0;
   uint64_t scan_number_ = 0;

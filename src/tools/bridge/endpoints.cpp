@@ -119,14 +119,27 @@ HttpResult route_request(SharedState& shared, const net::HttpRequest& request) {
   return describe_withdrawal(shared, std::string_view(request.path).substr(withdrawal_path_prefix.size()));
 }
 
-}  // namespace
-
-net::HttpResponse answer_request(SharedState& shared, const net::HttpRequest& request) {
-  HttpResult result = route_request(shared, request);
+net::HttpResponse make_response(HttpResult result) {
   net::HttpResponse response =
       result ? std::move(*result) : make_json_response({{"error", result.error().cause}}, result.error().status);
   // All of it is public, and a page on any host may read it.
   response.headers.emplace_back("Access-Control-Allow-Origin", "*");
+  return response;
+}
+
+}  // namespace
+
+net::HttpResponse answer_request(SharedState& shared, const net::HttpRequest& request) {
+  return make_response(route_request(shared, request));
+}
+
+net::HttpResponse ClientLimiter::answer_request(SharedState& shared, const net::HttpRequest& request, Instant now) {
+  // A full table must not refuse a new host, which may be a peer.
+  if (buckets_.size() >= max_host_count) buckets_.clear();
+  flow::TokenBucket& bucket = buckets_[request.remote_address.host];
+  if (bucket.is_empty(quota, now)) return make_response(make_http_error(429, "too many requests from this host"));
+  net::HttpResponse response = bridge::answer_request(shared, request);
+  bucket.take(quota, now, static_cast<int64_t>(1 + response.body.size() / bytes_per_token));
   return response;
 }
 

@@ -4,6 +4,7 @@ namespace tuvalo::bridge {
 namespace {
 
 constexpr size_t max_batch_count = 100;
+constexpr const char* deficit_suspicion = "the chain has credited more than the contract received";
 
 // Of those whose dispute period ends by `max_payout_time_s`.
 std::optional<Checkpoint> find_largest_checkpoint(const Observations& observations, uint64_t max_payout_time_s) {
@@ -19,9 +20,7 @@ std::optional<Checkpoint> find_largest_checkpoint(const Observations& observatio
 bool is_rewarded(const Observations& observations, uint64_t index) {
   const ContractState& contract = *observations.contract;
   const auto amount = static_cast<uint64_t>(observations.log.get_authorizations()[index].amount.value);
-  const Payment payment = contract.history.get_payment(observations.log.get_leaf(index));
-  return amount > contract.summary.relay_fee_micro_usd && payment.paid_micro_usd < amount &&
-         !payment.has_failed_transfer;
+  return amount > contract.summary.relay_fee_micro_usd && observations.get_unpaid_amount(index) > 0;
 }
 
 // Newest first. An older handover helps if too few of the signing set are left to sign the newest.
@@ -43,25 +42,43 @@ void add_set_tasks(const Observations& observations, std::vector<RelayTask>& tas
   }
 }
 
-void add_payment_task(const Observations& observations, std::vector<RelayTask>& tasks) {
+RelayTask make_payment_task(const Observations& observations, const Checkpoint& checkpoint,
+                            std::span<const uint64_t> indexes, bool is_retry) {
+  std::vector<ProvenWithdrawal> batch;
+  for (const uint64_t index : indexes)
+    batch.push_back(observations.log.prove_withdrawal(index, checkpoint.withdrawal_count));
+  return {.name = fmt::format("the {}payments from leaf {}, with {} micro-USD unpaid", is_retry ? "retried " : "",
+                              indexes.front(), observations.get_unpaid_amount(indexes.front())),
+          .call_data = encode_payment_call(checkpoint.root, batch),
+          .is_retry = is_retry};
+}
+
+// The refused transfers have batches of their own, so that those which fail forever delay no other.
+void add_payment_tasks(const Observations& observations, std::vector<RelayTask>& tasks) {
   const ContractState& contract = *observations.contract;
   const std::optional<Checkpoint> checkpoint = find_largest_checkpoint(observations, contract.head.time_s);
   if (!checkpoint) return;
-  std::vector<ProvenWithdrawal> batch;
+  std::vector<uint64_t> new_indexes;
+  std::vector<uint64_t> refused_indexes;
   uint64_t available = contract.summary.available_micro_usd;
-  for (uint64_t index = 0; index < checkpoint->withdrawal_count && batch.size() < max_batch_count; ++index) {
+  for (uint64_t index = 0; index < checkpoint->withdrawal_count && new_indexes.size() < max_batch_count; ++index) {
     if (!is_rewarded(observations, index)) continue;
     const uint64_t amount = observations.get_unpaid_amount(index);
     // A part of a withdrawal is worth its gas only if it is large.
     if (amount > available && 2 * available < contract.summary.hourly_limit_micro_usd) continue;
-    batch.push_back(observations.log.prove_withdrawal(index, checkpoint->withdrawal_count));
-    available -= std::min(amount, available);
+    if (contract.history.get_payment(observations.log.get_leaf(index)).has_failed_transfer) {
+      refused_indexes.push_back(index);
+    } else {
+      new_indexes.push_back(index);
+      available -= std::min(amount, available);
+    }
   }
-  if (batch.empty()) return;
-  const uint64_t first_index = batch.front().path.index;
-  tasks.push_back({.name = fmt::format("the payments from leaf {}, with {} micro-USD unpaid", first_index,
-                                       observations.get_unpaid_amount(first_index)),
-                   .call_data = encode_payment_call(checkpoint->root, batch)});
+  if (!new_indexes.empty()) tasks.push_back(make_payment_task(observations, *checkpoint, new_indexes, false));
+  for (auto rest = std::span(refused_indexes); !rest.empty();) {
+    const auto batch = rest.first(std::min(rest.size(), max_batch_count));
+    tasks.push_back(make_payment_task(observations, *checkpoint, batch, true));
+    rest = rest.subspan(batch.size());
+  }
 }
 
 void add_checkpoint_task(const Observations& observations, Duration interval, std::vector<RelayTask>& tasks) {
@@ -122,39 +139,54 @@ Result<> check_statement(const Observations& observations, const Statement& stat
   return make_error("the validator's state has no such {}", get_name(statement.kind));
 }
 
+void AlarmDetector::pause() {
+  for (auto& [suspicion, timer] : timers_) timer.update_time.reset();
+}
+
+void AlarmDetector::update_timers(const Suspicions& suspicions, TimePoint now) {
+  std::erase_if(timers_, [&](const auto& entry) { return !suspicions.contains(entry.first); });
+  for (const auto& [suspicion, is_running] : suspicions) {
+    Timer& timer = timers_[suspicion];
+    if (is_running) timer.elapsed_time += now - timer.update_time.value_or(now);
+    timer.update_time = is_running ? std::optional(now) : std::nullopt;
+  }
+}
+
 std::optional<std::string> AlarmDetector::find_alarm(const Observations& observations, ValidatorState validator_state,
                                                      bool is_contract_current, TimePoint now) {
   const ContractState& contract = *observations.contract;
   if (observations.conflicting_deposit_id)
     return fmt::format("the chain credited deposit {} with other contents", *observations.conflicting_deposit_id);
-  std::vector<std::string> suspicions;
+  Suspicions suspicions;
   if (observations.contract != checked_contract_) {
     for (const Checkpoint& checkpoint : contract.history.checkpoints) {
       if (observations.is_genuine(checkpoint)) continue;
-      suspicions.push_back(fmt::format("the chain never made checkpoint {} with the leaf count {}",
-                                       to_hex(checkpoint.root), checkpoint.withdrawal_count));
-      if (checkpoint.withdrawal_count <= observations.withdrawal_count) return suspicions.back();
+      std::string suspicion = fmt::format("the chain never made checkpoint {} with the leaf count {}",
+                                          to_hex(checkpoint.root), checkpoint.withdrawal_count);
+      if (checkpoint.withdrawal_count <= observations.withdrawal_count) return suspicion;
+      suspicions[suspicion] = true;
     }
     if (suspicions.empty()) checked_contract_ = observations.contract;
   }
   for (auto set = std::next(contract.history.sets.begin()); set != contract.history.sets.end(); ++set) {
     if (observations.is_genuine(set->first, set->second.members)) continue;
-    suspicions.push_back(fmt::format("the chain never had the set of the handover to epoch {}", set->first));
-    if (observations.sets.contains(set->first)) return suspicions.back();
+    std::string suspicion = fmt::format("the chain never had the set of the handover to epoch {}", set->first);
+    if (observations.sets.contains(set->first)) return suspicion;
+    // An EVM node with an old head shows handovers to sets that the chain has since evicted.
+    suspicions[suspicion] = is_contract_current || set->first > observations.sets.rbegin()->first;
   }
-  if (observations.deficit_micro_usd > 0 && is_contract_current)
-    suspicions.emplace_back("the chain has credited more than the contract received");
+  if (observations.deficit_micro_usd > 0)
+    suspicions[deficit_suspicion] = is_contract_current;
   // A validator that has left follows the chain no further, so its state lacks every later statement.
   if (validator_state == ValidatorState::outside_set) suspicions.clear();
 
-  std::map<std::string, TimePoint> first_times;
-  for (const std::string& suspicion : suspicions)
-    first_times[suspicion] = first_times_.try_emplace(suspicion, now).first->second;
-  first_times_ = std::move(first_times);
+  update_timers(suspicions, now);
   const Duration dispute_period = static_cast<int64_t>(contract.summary.dispute_s) * 1s;
-  const Duration grace_period = dispute_period / (validator_state == ValidatorState::current ? 4 : 2);
-  for (const auto& [suspicion, first_time] : first_times_) {
-    if (now - first_time >= grace_period) return suspicion;
+  for (const auto& [suspicion, timer] : timers_) {
+    // A validator's lag causes no deficit. A thief can turn a checkpoint's suspicion into a deficit by then making its
+    // withdrawals, so the two periods must add up to less than the dispute period.
+    const bool may_be_lag = validator_state != ValidatorState::current && suspicion != deficit_suspicion;
+    if (timer.elapsed_time >= dispute_period / (may_be_lag ? 2 : 4)) return suspicion;
   }
   return std::nullopt;
 }
@@ -167,7 +199,7 @@ std::vector<RelayTask> list_relay_tasks(const Observations& observations, Durati
   add_set_tasks(observations, tasks);
   if (observations.deficit_micro_usd > 0) return tasks;
   add_checkpoint_task(observations, checkpoint_interval, tasks);
-  add_payment_task(observations, tasks);
+  add_payment_tasks(observations, tasks);
   return tasks;
 }
 

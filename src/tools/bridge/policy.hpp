@@ -36,14 +36,25 @@ enum class ValidatorState : uint8_t { current, catching_up, outside_set };
 // takes half of the period and no more, because a thief with a quorum of keys can make it wait for blocks forever.
 class AlarmDetector {
  public:
-  // Call it after each answer of the validator. A deficit counts only if `is_contract_current`.
+  // Call it after each answer of the validator. Unless `is_contract_current`, the timers of a deficit and of a past
+  // epoch's handover are paused.
   std::optional<std::string> find_alarm(const Observations& observations, ValidatorState validator_state,
                                         bool is_contract_current, TimePoint now);
-  // Call it while the validator does not answer.
-  void reset() { first_times_.clear(); }
+  // Call it while the validator does not answer. The timers stop and keep their values, so that intermittent errors
+  // cannot postpone a lock forever.
+  void pause();
 
  private:
-  std::map<std::string, TimePoint> first_times_;  // by suspicion
+  struct Timer {
+    TimePoint::duration elapsed_time{};
+    std::optional<TimePoint> update_time;  // absent while it is paused
+  };
+  // By description: whether the suspicion's timer runs.
+  using Suspicions = std::map<std::string, bool>;
+
+  void update_timers(const Suspicions& suspicions, TimePoint now);
+
+  std::map<std::string, Timer> timers_;  // by suspicion
   ContractStatePtr checked_contract_;             // the last state whose checkpoints were all genuine
 };
 
@@ -54,6 +65,7 @@ struct RelayTask {
   BridgeSet next_set;
   Bytes call_data;
   bool is_rewarded = true;  // If false, only a trader sends it.
+  bool is_retry = false;    // The token has refused these payments, so they are sent only after a simulation pays.
 };
 
 // In the order of priority.

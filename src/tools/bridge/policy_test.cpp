@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "bridge/bridge_testing.hpp"
 
 namespace tuvalo::bridge {
@@ -72,7 +74,7 @@ TEST_F(PolicyTest, AContradictionLocksAtOnce) {
 TEST_F(PolicyTest, AValidatorThatLagsGetsAQuarterOfTheDisputePeriod) {
   contract.history.checkpoints = {make_checkpoint(5)};
   EXPECT_EQ(find_alarm(0s), "none");
-  detector.reset();
+  detector.pause();
   EXPECT_EQ(find_alarm(50s), "none");
   EXPECT_EQ(find_alarm(149s), "none");
   EXPECT_THAT(find_alarm(150s), HasSubstr("leaf count 5"));
@@ -99,10 +101,69 @@ TEST_F(PolicyTest, AnEvmNodeThatLagsRaisesNoAlarm) {
   EXPECT_THAT(find_alarm(601s), HasSubstr("credited more"));
 }
 
+TEST_F(PolicyTest, IntermittentErrorsOfEitherNodeOnlyPauseATimer) {
+  observations.deficit_micro_usd = 1;
+  EXPECT_EQ(find_alarm(0s), "none");
+  EXPECT_EQ(find_alarm(40s), "none");
+  detector.pause();
+  EXPECT_EQ(find_alarm(100s), "none");
+  EXPECT_EQ(find_alarm(140s), "none");
+  EXPECT_EQ(find_alarm(150s, false), "none");
+  EXPECT_EQ(find_alarm(200s), "none");
+  EXPECT_EQ(find_alarm(219s), "none");
+  EXPECT_THAT(find_alarm(220s), HasSubstr("credited more"));
+  observations.deficit_micro_usd = 0;
+  EXPECT_EQ(find_alarm(221s), "none");
+  observations.deficit_micro_usd = 1;
+  EXPECT_EQ(find_alarm(222s), "none");
+}
+
+TEST_F(PolicyTest, AnOldHeadsHandoverToAnEvictedSetRaisesNoAlarm) {
+  observations.sets = {{Epoch(9), make_set(9)}};
+  contract.history.sets[Epoch(5)] = {make_set(5)};
+  EXPECT_EQ(find_alarm(0s, false), "none");
+  EXPECT_EQ(find_alarm(500s, false), "none");
+  EXPECT_EQ(find_alarm(501s), "none");
+  EXPECT_THAT(find_alarm(601s), HasSubstr("epoch 5"));
+}
+
+TEST_F(PolicyTest, ACheckpointThatAFalseDepositMakesGenuineLocksWithinItsDisputePeriod) {
+  validator_state = ValidatorState::catching_up;
+  contract.history.checkpoints = {make_checkpoint(5)};
+  EXPECT_EQ(find_alarm(0s), "none");
+  EXPECT_EQ(find_alarm(199s), "none");
+  observations.withdrawal_count = 5;
+  observations.deficit_micro_usd = 1;
+  EXPECT_EQ(find_alarm(199s), "none");
+  EXPECT_THAT(find_alarm(299s), HasSubstr("credited more"));
+}
+
+// The detector's inputs are those of a forged checkpoint on a stalled chain.
+TEST_F(PolicyTest, KnownIssueB13AnHonestValidatorThatIsCutOffLocks) {
+  contract.history.checkpoints = {make_checkpoint(5)};
+  find_alarm(0s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(find_alarm(100s), "none") << "B13: a false lock", "B13: ");
+}
+
+TEST_F(PolicyTest, KnownIssueB14AValidatorThatAThiefHasRemovedDoesNotLock) {
+  validator_state = ValidatorState::outside_set;
+  contract.history.checkpoints = {{99, {7}}};
+  find_alarm(0s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(find_alarm(400s), "none") << "B14: no lock", "B14: ");
+}
+
+TEST_F(PolicyTest, ARefusedTransferIsRetriedInABatchOfItsOwn) {
+  contract.history.checkpoints = {make_checkpoint(4)};
+  contract.history.payments[observations.log.get_leaf(0)] = {0, true};
+  EXPECT_THAT(list_task_names(),
+              ElementsAre(HasSubstr("the payments from leaf 1"), HasSubstr("the retried payments from leaf 0")));
+  EXPECT_TRUE(list_relay_tasks(observe(), 60s).back().is_retry);
+}
+
 TEST_F(PolicyTest, ItRelaysNoPaymentThatEarnsNothingOrCannotSucceed) {
   contract.history.checkpoints = {make_checkpoint(4)};
   contract.history.payments[observations.log.get_leaf(0)] = {test_amount_micro_usd};
-  contract.history.payments[observations.log.get_leaf(1)] = {0, true};
+  contract.history.payments[observations.log.get_leaf(1)] = {test_amount_micro_usd};
   EXPECT_THAT(list_task_names(), ElementsAre(HasSubstr("payments from leaf 2")));
   contract.summary.available_micro_usd = test_amount_micro_usd - 1;
   EXPECT_THAT(list_task_names(), IsEmpty());

@@ -71,6 +71,13 @@ Result<bool> Relayer::run_task(const ContractState& contract, const RelayTask& t
   const bool is_lock = is_kind(StatementKind::lock);
   const bool has_turn = steady_clock::now() >= progress_.at(task.name).due_time + compute_delay(contract, task);
   if (!is_lock && !(shared_.config.is_relaying && task.is_rewarded && has_turn)) return false;
+  if (task.is_retry) {
+    const Bytes paid_amount = TUVALO_TRY(rpc_.call_contract(contract.summary.identity.address, data));
+    if (TUVALO_TRY(evm::AbiReader(paid_amount).read_uint(0)) == 0) {
+      progress_.at(task.name).due_time = steady_clock::now() + shared_.config.relay_delay;
+      return false;
+    }
+  }
   const std::optional<evm::Word> hash =
       TUVALO_TRY(sender_.send_call({contract.summary.identity.address, data}, contract.head.number, is_lock));
   if (hash) spdlog::info("sent {} in transaction {}", task.name, evm::format_data(*hash));

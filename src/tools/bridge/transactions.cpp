@@ -15,6 +15,7 @@ namespace {
 constexpr Duration redemption_poll_interval = 250ms;
 // A checkpoint and a payment, and both again after a recovery.
 constexpr size_t max_redemption_call_count = 4;
+constexpr uint16_t max_lock_stake_bps = 3'333;  // as in the contract
 
 Result<uint64_t> fetch_number(evm::RpcClient& rpc, const evm::Address& contract, ByteView call_data) {
   const Bytes reply = TUVALO_TRY(rpc.call_contract(contract, call_data));
@@ -32,9 +33,23 @@ Result<evm::Receipt> deploy_bytecode(evm::TransactionSender& sender, const Path&
   return receipt;
 }
 
+Result<> check_periods(uint32_t dispute_s, uint32_t handover_s) {
+  if (dispute_s > 0 && handover_s > dispute_s) return {};
+  return make_error("--dispute-seconds is {}, expected at least 1 and less than --handover-seconds {}", dispute_s,
+                    handover_s);
+}
+
 Result<evm::Receipt> deploy_bridge(evm::TransactionSender& sender, const Path& bytecode_file,
                                    const execution::BridgeView& view, const ContractSettings& settings) {
   if (!view.is_current) return make_error("the validator is catching up, or is not in the validator set");
+  TUVALO_TRY(check_periods(settings.dispute_s, settings.handover_s));
+  if (settings.lock_stake_bps == 0 || settings.lock_stake_bps > max_lock_stake_bps)
+    return make_error("--lock-stake-bps is {}, expected 1 to {}", settings.lock_stake_bps, max_lock_stake_bps);
+  // The chain would never credit a deposit whose id is taken.
+  if (view.last_deposit_id >= settings.first_deposit_id) {
+    return make_error("--first-deposit-id is {}, expected more than {}, which the chain has credited",
+                      settings.first_deposit_id, *view.last_deposit_id);
+  }
   const auto& [epoch, set] = *view.sets.rbegin();
   return deploy_bytecode(sender, bytecode_file, encode_constructor_arguments(view.chain_id, settings, epoch, set));
 }
@@ -76,6 +91,7 @@ Result<json::object> fetch_withdrawal(const std::string& bridge_url, const proto
 Result<> redeem_withdrawal(const std::string& bridge_url, const protocol::WithdrawalId& id,
                            evm::TransactionSender& sender, const evm::Address& contract, Duration timeout,
                            std::ostream& progress) {
+  TUVALO_TRY(net::parse_url(bridge_url));
   std::map<Bytes, uint64_t> call_blocks;  // where each call of this run was included
   bool is_stuck = false;
   // Returns the withdrawal's state.
@@ -102,7 +118,7 @@ Result<> redeem_withdrawal(const std::string& bridge_url, const protocol::Withdr
     progress << fmt::format("sent transaction {}\n", evm::format_data(receipt.transaction_hash));
     return state;
   };
-  std::string last_state;
+  std::string last_state = "the timeout is 0";
   for (const auto deadline = steady_clock::now() + timeout; !is_stuck && steady_clock::now() < deadline;) {
     const Result<std::string> outcome = advance();
     const std::string state = outcome ? *outcome : outcome.error().message;

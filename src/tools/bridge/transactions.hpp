@@ -12,6 +12,7 @@ namespace tuvalo::bridge {
 // The file has the creation bytecode in hexadecimal, as `make contracts` writes it.
 [[nodiscard]] Result<evm::Receipt> deploy_bytecode(evm::TransactionSender& sender, const Path& bytecode_file,
                                                    ByteView arguments = {});
+[[nodiscard]] Result<> check_periods(uint32_t dispute_s, uint32_t handover_s);
 // Installs the newest set of `view`.
 [[nodiscard]] Result<evm::Receipt> deploy_bridge(evm::TransactionSender& sender, const Path& bytecode_file,
                                                  const execution::BridgeView& view, const ContractSettings& settings);

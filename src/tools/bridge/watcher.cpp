@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <thread>
+
 #include "net/system_clock.hpp"
 
 namespace tuvalo::bridge {
@@ -21,17 +23,38 @@ constexpr uint64_t max_report_age_blocks = 12'000;
 // An EVM node with an older head may lack deposits that the chain has rightly credited.
 constexpr uint64_t max_head_age_s = 30;
 constexpr size_t max_peer_page_bytes = size_t{1} << 20;
+constexpr size_t max_peer_retry_count = 50;
+constexpr Duration peer_retry_interval = 100ms;
 
-// `deposits` are those of the request that `view` answers. The uncredited ones are owed too, and so back nothing.
-uint64_t compute_deficit(const ContractState& contract, std::span<const protocol::Deposit> deposits,
-                         const BridgeView& view) {
+// A process whose EVM node has stalled would miss a forged checkpoint.
+Result<> check_head_age(const ContractState& contract, uint64_t now_s) {
+  const uint64_t max_age_s = std::max(max_head_age_s, contract.summary.dispute_s / 4);
+  if (now_s <= contract.head.time_s + max_age_s) return {};
+  return make_error("the EVM node's latest block is more than {} s old", max_age_s);
+}
+
+// `view` has the statuses of the deposits from `first_index`. An uncredited one is owed too, and so backs nothing. So is
+// a conflicting one until it is final and raises the alarm itself, because finality may outlast the dispute period.
+uint64_t compute_deficit(const ContractState& contract, size_t first_index, const BridgeView& view) {
   unsigned __int128 owed = view.inflow_micro_usd;
-  for (size_t index = 0; index < deposits.size(); ++index) {
-    if (view.deposit_statuses[index] == DepositStatus::uncredited) owed += deposits[index].amount.value;
+  for (size_t index = first_index; index < first_index + view.deposit_statuses.size(); ++index) {
+    const DepositStatus status = view.deposit_statuses[index - first_index];
+    if (status == DepositStatus::uncredited ||
+        (status == DepositStatus::conflicting && index >= contract.final_deposit_count))
+      owed += contract.history.deposits[index].amount.value;
   }
   owed -= std::min<decltype(owed)>(owed, contract.summary.balance_micro_usd);
   owed -= std::min<decltype(owed)>(owed, contract.history.total_paid_micro_usd);
   return static_cast<uint64_t>(std::min<decltype(owed)>(owed, UINT64_MAX));
+}
+
+// Waits while the peer's rate limit refuses the request.
+Result<std::string> fetch_peer_page(net::HttpClient& client, uint64_t first_index) {
+  for (size_t retry_count = 0;; ++retry_count) {
+    net::HttpResponse response = TUVALO_TRY(client.get(fmt::format("/v1/raw/withdrawals?from={}", first_index)));
+    if (response.status != 429 || retry_count == max_peer_retry_count) return get_body(std::move(response));
+    std::this_thread::sleep_for(peer_retry_interval);
+  }
 }
 
 // Returns the authorizations that extend `tree` to `evicted`.
@@ -41,8 +64,7 @@ Result<std::vector<WithdrawalAuthorization>> fetch_from_peer(const std::string& 
   std::vector<WithdrawalAuthorization> fetched;
   while (tree.get_leaf_count() < evicted.get_leaf_count()) {
     const uint64_t missing_count = evicted.get_leaf_count() - tree.get_leaf_count();
-    const std::string body =
-        TUVALO_TRY(get_body(client.get(fmt::format("/v1/raw/withdrawals?from={}", tree.get_leaf_count()))));
+    const std::string body = TUVALO_TRY(fetch_peer_page(client, tree.get_leaf_count()));
     const auto page = TUVALO_TRY(decode<std::vector<WithdrawalAuthorization>>(to_bytes(body)));
     if (page.size() < std::min<uint64_t>(missing_count, execution::max_bridge_page_count))
       return make_error("it lacks withdrawal {}", tree.get_leaf_count() + page.size());
@@ -64,10 +86,11 @@ Result<> Watcher::poll() {
   lock.unlock();
   if (!contract) return {};
   const uint64_t now_s = net::SystemClock().get_wall_time_ms() / 1000;
+  shared_.report_outcome("evm_head", check_head_age(*contract, now_s));
   const Result<bool> is_current =
       compare_chains(contract, !has_evm_problem && now_s <= contract->head.time_s + max_head_age_s);
   if (is_current) return *is_current ? Result<>() : make_error("it is catching up, or is not in the validator set");
-  detector_.reset();
+  detector_.pause();
   // What the validator has shown stays true, so relaying and traders' reads go on. An alarm ends with its generation.
   lock.lock();
   Observations& observations = shared_.observations;
@@ -85,10 +108,7 @@ Result<bool> Watcher::compare_chains(const ContractStatePtr& contract, bool is_c
   }
   Observations& observations = shared_.observations;
   const size_t first_index = credited_count_;
-  const auto unsettled = std::span(contract->history.deposits).subspan(first_index);
-  const auto deposits = unsettled.first(std::min(unsettled.size(), execution::max_bridge_page_count));
-  const BridgeView view = TUVALO_TRY(validator_.fetch_view(
-      {observations.log.get_count(), {deposits.begin(), deposits.end()}, std::exchange(report_, std::nullopt)}));
+  const BridgeView view = TUVALO_TRY(fetch_view(std::span(contract->history.deposits).subspan(first_index)));
   if (view.chain_id != contract->summary.identity.chain_id) {
     return make_error("the contract is for the chain {}, but the validator runs {}",
                       to_hex(contract->summary.identity.chain_id), to_hex(view.chain_id));
@@ -99,18 +119,19 @@ Result<bool> Watcher::compare_chains(const ContractStatePtr& contract, bool is_c
     for (const auto& [validator, report] : view.reports)
       shared_.peer_urls.try_emplace(validator, report.url, "").first->second.second = report.url;
   }
+  // Only the executed state tells membership: a thief can forge the proof of an epoch that lacks this validator.
+  const crypto::SigningKey* member_key = find_member_key(view);
+  shared_.report_outcome("consensus_key", member_key != nullptr ? Result<>() : make_error("the chain's newest set has none of this process's keys"));
   if (!TUVALO_TRY(store_withdrawals(view))) return view.is_current;
 
   const std::lock_guard lock(shared_.mutex);
   observations.contract = contract;
   observations.withdrawal_count = std::max(observations.withdrawal_count, view.withdrawal_count);
   observations.sets.insert(view.sets.begin(), view.sets.end());
-  observations.deficit_micro_usd = compute_deficit(*contract, deposits, view);
+  observations.deficit_micro_usd = compute_deficit(*contract, first_index, view);
   observations.conflicting_deposit_id.reset();
   if (last_conflict_index_ >= contract->history.earlier_generations_deposit_count)
     observations.conflicting_deposit_id = contract->history.deposits.at(*last_conflict_index_).id;
-  // Only the executed state tells membership: a thief can forge the proof of an epoch that lacks this validator.
-  const crypto::SigningKey* member_key = find_member_key(view);
   const ValidatorState state = member_key == nullptr ? ValidatorState::outside_set
                                : view.is_current     ? ValidatorState::current
                                                      : ValidatorState::catching_up;
@@ -118,6 +139,23 @@ Result<bool> Watcher::compare_chains(const ContractStatePtr& contract, bool is_c
   if (std::exchange(observations.alarm, alarm) != alarm && alarm) spdlog::error("locking the contract: {}", *alarm);
   if (state == ValidatorState::current) prepare_report(*contract, view, *member_key);
   return view.is_current;
+}
+
+// A deposit that a later page shows as uncredited was so in the first view too, so no amount is counted twice.
+Result<BridgeView> Watcher::fetch_view(std::span<const protocol::Deposit> deposits) {
+  const auto copy_page = [&](size_t first_index) {
+    const auto page =
+        deposits.subspan(first_index, std::min(deposits.size() - first_index, execution::max_bridge_page_count));
+    return std::vector(page.begin(), page.end());
+  };
+  BridgeView view = TUVALO_TRY(validator_.fetch_view(
+      {shared_.observations.log.get_count(), copy_page(0), std::exchange(report_, std::nullopt)}));
+  std::vector<DepositStatus>& statuses = view.deposit_statuses;
+  while (view.is_current && statuses.size() < deposits.size()) {
+    const BridgeView later = TUVALO_TRY(validator_.fetch_view({view.withdrawal_count, copy_page(statuses.size())}));
+    statuses.insert(statuses.end(), later.deposit_statuses.begin(), later.deposit_statuses.end());
+  }
+  return view;
 }
 
 const crypto::SigningKey* Watcher::find_member_key(const BridgeView& view) const {
@@ -133,25 +171,26 @@ Result<> Watcher::attest_deposits(const ContractState& contract, size_t first_in
   const bool is_repetition = steady_clock::now() >= attestation_repeat_time_;
   const size_t end_index = std::min(first_index + view.deposit_statuses.size(), contract.final_deposit_count);
   std::vector<protocol::Deposit> due;
+  size_t attested_count = attested_count_;
   for (size_t index = first_index; index < end_index; ++index) {
     const DepositStatus status = view.deposit_statuses[index - first_index];
     if (status == DepositStatus::conflicting) last_conflict_index_ = std::max(last_conflict_index_.value_or(0), index);
     if (status != DepositStatus::uncredited) {
       if (credited_count_ == index) ++credited_count_;
-    } else if (index >= attested_count_ || is_repetition) {
+    } else if ((index >= attested_count_ || is_repetition) && due.size() < execution::max_bridge_page_count) {
       due.push_back(contract.history.deposits[index]);
+      attested_count = std::max(attested_count, index + 1);
     }
   }
   if (due.empty() || !view.is_current) return {};
   TUVALO_TRY(validator_.attest_deposits(due));
-  attested_count_ = end_index;
-  attestation_repeat_time_ = steady_clock::now() + attestation_repeat_interval;
+  attested_count_ = attested_count;
+  if (is_repetition) attestation_repeat_time_ = steady_clock::now() + attestation_repeat_interval;
   return {};
 }
 
 Result<bool> Watcher::store_withdrawals(const BridgeView& view) {
-  Observations& observations = shared_.observations;
-  WithdrawalLog& log = observations.log;
+  WithdrawalLog& log = shared_.observations.log;
   if (log.get_count() < view.evicted_withdrawals.get_leaf_count()) {
     TUVALO_TRY(fetch_evicted_withdrawals(view.evicted_withdrawals));
     return false;
@@ -160,19 +199,28 @@ Result<bool> Watcher::store_withdrawals(const BridgeView& view) {
   TUVALO_TRY(log.append(view.withdrawals));
   if (log.get_count() < view.withdrawal_count) return false;
   if (log.compute_root(view.withdrawal_count) == view.withdrawal_root) return true;
+  TUVALO_TRY(discard_withdrawals());
+  return make_error("the stored withdrawals do not match the chain's root, and are fetched again");
+}
+
+Result<> Watcher::discard_withdrawals() {
+  Observations& observations = shared_.observations;
   observations.contract.reset();
   observations.withdrawal_count = 0;
-  TUVALO_TRY(log.discard());
-  return make_error("the stored withdrawals do not match the chain's root, and are fetched again");
+  return observations.log.discard();
 }
 
 Result<> Watcher::fetch_evicted_withdrawals(const crypto::MerkleAccumulator& evicted) {
   WithdrawalLog& log = shared_.observations.log;
   std::string cause = "no other bridge process has reported its URL";
   for (const std::string& url : shared_.list_peer_urls()) {
-    const auto fetched = fetch_from_peer(url, log.get_tree(), evicted);
+    auto fetched = fetch_from_peer(url, log.get_tree(), evicted);
+    // The chain has no root of the stored prefix, which may be the damaged part.
+    const bool is_replacement = !fetched && log.get_count() > 0;
+    if (is_replacement) fetched = fetch_from_peer(url, {}, evicted);
     if (fetched) {
       const std::lock_guard lock(shared_.mutex);
+      if (is_replacement) TUVALO_TRY(discard_withdrawals());
       return log.append(*fetched);
     }
     cause = fmt::format("{}: {}", url, fetched.error().message);
@@ -188,8 +236,8 @@ void Watcher::prepare_report(const ContractState& contract, const BridgeView& vi
                                       shared_.observations.is_genuine(epoch, set.members) ? epoch : Epoch(),
                                       view.withdrawal_count, shared_.config.public_url};
   const bool is_known = std::ranges::any_of(view.reports, [&](const auto& entry) {
-    const protocol::BridgeReport& known = entry.second;
-    return known.url == report.url && known.governing_epoch == report.governing_epoch &&
+    const auto& [validator, known] = entry;
+    return validator == view.validator_index && known.url == report.url && known.governing_epoch == report.governing_epoch &&
            known.stored_withdrawal_count + execution::BridgeLedger::eviction_count > report.stored_withdrawal_count &&
            known.height + max_report_age_blocks > report.height;
   });

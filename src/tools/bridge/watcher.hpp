@@ -17,9 +17,13 @@ class Watcher {
  private:
   // Returns false if the validator is not current.
   Result<bool> compare_chains(const ContractStatePtr& contract, bool is_contract_current);
+  // The view has the status of each of `deposits` if the validator is current, and otherwise those of one page.
+  Result<execution::BridgeView> fetch_view(std::span<const protocol::Deposit> deposits);
   // Returns whether the log now has all withdrawals of `view`.
   Result<bool> store_withdrawals(const execution::BridgeView& view);
   Result<> fetch_evicted_withdrawals(const crypto::MerkleAccumulator& evicted);
+  // Requires SharedState::mutex.
+  Result<> discard_withdrawals();
   Result<> attest_deposits(const ContractState& contract, size_t first_index, const execution::BridgeView& view);
   // Returns null if the view's newest set has none of this process's keys.
   const crypto::SigningKey* find_member_key(const execution::BridgeView& view) const;

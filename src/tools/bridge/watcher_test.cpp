@@ -44,6 +44,7 @@ class WatcherTest : public testing::Test {
       return {};
     }
     const auto asked = decode<execution::BridgeRequest>(to_bytes(request.body)).value();
+    if (asked.report) ++report_count;
     execution::BridgeView reply = view;
     if (asked.first_withdrawal_index != view.evicted_withdrawals.get_leaf_count()) reply.withdrawals.clear();
     for (const protocol::Deposit& deposit : asked.deposits) reply.deposit_statuses.push_back(statuses[deposit.id]);
@@ -60,6 +61,7 @@ class WatcherTest : public testing::Test {
       .is_current = true, .withdrawal_root = crypto::MerkleAccumulator().get_root(), .sets = {{Epoch(1), make_set(1)}}};
   std::map<uint64_t, DepositStatus> statuses;
   std::vector<std::string> attestations;
+  size_t report_count = 0;
   ContractState contract = make_contract_state();
   TestProcess process;
   const Observations& observations = process.shared.observations;
@@ -88,6 +90,83 @@ TEST_F(WatcherTest, EvictedWithdrawalsComeFromAPeerThatMatchesTheRoot) {
   ASSERT_TRUE(poll() && poll());
   EXPECT_EQ(observations.withdrawal_count, withdrawals.size());
   EXPECT_EQ(observations.log.get_tree().get_root(), view.withdrawal_root);
+}
+
+TEST_F(WatcherTest, ADamagedFileThatEndsBeforeTheEvictedCountIsReplaced) {
+  auto withdrawals = make_withdrawals(20);
+  TestProcess peer;
+  EXPECT_TRUE(peer.shared.observations.log.append(withdrawals));
+  view.evicted_withdrawals = peer.shared.observations.log.get_tree();
+  view.withdrawal_count = withdrawals.size();
+  view.withdrawal_root = view.evicted_withdrawals.get_root();
+  view.reports[0].url = get_url(*peer.server);
+  withdrawals[3].destination[31] = 9;
+  EXPECT_TRUE(process.shared.observations.log.append(std::span(withdrawals).first(10)));
+  ASSERT_TRUE(poll() && poll());
+  EXPECT_EQ(observations.log.get_tree().get_root(), view.withdrawal_root);
+}
+
+TEST_F(WatcherTest, AConflictThatIsNotFinalIsADeficit) {
+  contract.history.deposits = {{.id = 71, .amount = protocol::Money(5)}};
+  statuses[71] = DepositStatus::conflicting;
+  contract.summary.balance_micro_usd = view.inflow_micro_usd = 5;
+  ASSERT_TRUE(poll());
+  EXPECT_EQ(observations.deficit_micro_usd, 5);
+}
+
+TEST_F(WatcherTest, APageOfUncreditedDepositsHidesNoLaterOne) {
+  constexpr uint64_t conflict_id = execution::max_bridge_page_count + 1;
+  for (uint64_t id = 0; id <= conflict_id; ++id) contract.history.deposits.push_back({id, {}, {}, protocol::Money(1)});
+  contract.final_deposit_count = contract.history.deposits.size();
+  statuses[conflict_id] = DepositStatus::conflicting;
+  ASSERT_TRUE(poll());
+  EXPECT_EQ(observations.conflicting_deposit_id, conflict_id);
+  EXPECT_EQ(observations.deficit_micro_usd, conflict_id);
+}
+
+TEST_F(WatcherTest, AnotherValidatorsCopyOfItsReportDoesNotSuppressIt) {
+  view.sets[Epoch(2)] = {{process.shared.consensus_keys[0].get_public_key()}};
+  contract.final_governing_set = *contract.history.sets.begin();
+  view.validator_index = 0;
+  view.reports[0] = view.reports[1] = {.governing_epoch = Epoch(1), .url = process.shared.config.public_url};
+  ASSERT_TRUE(poll() && poll());
+  EXPECT_EQ(report_count, 0);
+  view.reports.erase(0);
+  ASSERT_TRUE(poll() && poll());
+  EXPECT_EQ(report_count, 1);
+}
+
+TEST_F(WatcherTest, AnOldHeadIsAProblem) {
+  ASSERT_TRUE(poll());
+  EXPECT_TRUE(process.shared.problems.contains("evm_head"));
+  contract.head.time_s = UINT32_MAX;
+  ASSERT_TRUE(poll());
+  EXPECT_FALSE(process.shared.problems.contains("evm_head"));
+}
+
+TEST_F(WatcherTest, AKeyOutsideTheSetIsAProblem) {
+  ASSERT_TRUE(poll());
+  EXPECT_TRUE(process.shared.problems.contains("consensus_key"));
+  view.sets[Epoch(2)] = {{process.shared.consensus_keys[0].get_public_key()}};
+  ASSERT_TRUE(poll());
+  EXPECT_FALSE(process.shared.problems.contains("consensus_key"));
+}
+
+TEST(ClientLimiter, LimitsEachHostByTheSizeOfItsResponses) {
+  TestProcess process;
+  ASSERT_TRUE(process.shared.observations.log.append(make_withdrawals(execution::max_bridge_page_count)));
+  ClientLimiter limiter;
+  const auto request_page = [&](std::string host, Duration time) {
+    const net::HttpRequest request{
+        .method = "GET", .path = "/v1/raw/withdrawals", .query = {{"from", "0"}}, .remote_address = {std::move(host)}};
+    return limiter.answer_request(process.shared, request, Instant(time)).status;
+  };
+  int page_count = 0;
+  while (page_count < 1'000 && request_page("a", 0s) == 200) ++page_count;
+  EXPECT_EQ(page_count, 71);
+  EXPECT_EQ(request_page("a", 0s), 429);
+  EXPECT_EQ(request_page("b", 0s), 200);
+  EXPECT_EQ(request_page("a", 1s), 200);
 }
 
 TEST_F(WatcherTest, OnlyAFinalDepositIsAttestedAndNoUncreditedOneHidesADeficit) {

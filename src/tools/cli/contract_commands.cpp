@@ -125,12 +125,15 @@ void add_deposit_command(Command& group) {
   command
       .add_option("--account", "ID", deposit.account, crypto::parse_account_id, "As `key show` or `stake id` prints it")
       .require();
+  command.footer = "Exits with 1 if nothing was deposited, and with 3 if a transaction may still be included.";
   command.add_option("--operator", is_operator, "Credit the balance from which this operator bonds");
   command.run = [&, &options = add_wallet_options(command)]() -> Result<> {
     if (is_operator) deposit.target = protocol::DepositTarget::operator_balance;
     evm::RpcClient rpc(options.rpc_url);
     evm::TransactionSender sender(rpc, TUVALO_TRY(evm::AccountKey::read_file(options.key_file)));
-    print_receipt(TUVALO_TRY(bridge::send_deposit(rpc, sender, options.contract, deposit)));
+    Result<evm::Receipt> receipt = bridge::send_deposit(rpc, sender, options.contract, deposit);
+    if (receipt || sender.may_have_effect()) command.failure_exit_code = possible_effect_exit_code;
+    print_receipt(TUVALO_TRY(std::move(receipt)));
     return {};
   };
 }

@@ -20,6 +20,7 @@ using protocol::micro_usd_per_usd;
 constexpr Duration startup_timeout = 120s;
 constexpr const char* loopback_host = "127.0.0.1";
 constexpr uint64_t gas_balance_wei = UINT64_MAX;
+constexpr uint64_t wallet_balance_micro_usd = 1'000'000 * micro_usd_per_usd;
 // Above the ids that a Feeder uses.
 constexpr uint64_t first_deposit_id = uint64_t{1} << 53;
 
@@ -148,6 +149,7 @@ Result<> deploy_contracts(const Devnet& devnet, const BridgeOptions& options, ev
   const Path directory = get_contracts_directory();
   deployment.token =
       TUVALO_TRY(bridge::deploy_bytecode(sender, directory / "DevnetToken.hex")).contract_address.value();
+  TUVALO_TRY(mint_tokens(sender, deployment.token, sender.get_address(), wallet_balance_micro_usd));
   const bridge::ContractSettings settings{.token = deployment.token,
                                           .first_deposit_id = first_deposit_id,
                                           .dispute_s = options.dispute_s,
@@ -181,10 +183,7 @@ Result<json::object> describe_process(const Path& directory, size_t port) {
 }  // namespace
 
 Result<> check_bridge_options(const BridgeOptions& options) {
-  if (options.dispute_s == 0 || options.handover_s <= options.dispute_s) {
-    return make_error("--dispute-seconds is {}, expected at least 1 and less than --handover-seconds {}",
-                      options.dispute_s, options.handover_s);
-  }
+  TUVALO_TRY(bridge::check_periods(options.dispute_s, options.handover_s));
   const Path directory = get_contracts_directory();
   if (std::error_code error; exists(directory / "anvil", error) && exists(directory / "TuvaloBridge.hex", error))
     return {};

@@ -47,6 +47,7 @@ RpcClient::RpcClient(const net::Url& url, Duration timeout)
 
 Result<json::value> RpcClient::call_method(std::string_view method, json::array parameters) {
   const json::object request{{"jsonrpc", "2.0"}, {"id", 1}, {"method", method}, {"params", std::move(parameters)}};
+  is_last_call_refused_ = false;
   const Result<net::HttpResponse> response = client_.post(target_, json::serialize(request));
   if (!response) {
     const std::string& cause = response.error().message;
@@ -55,8 +56,10 @@ Result<json::value> RpcClient::call_method(std::string_view method, json::array 
   }
   json::error_code error;
   json::value reply = json::parse(response->body, error);
-  if (const json::value& failure = get_field(reply, "error"); !failure.is_null())
+  if (const json::value& failure = get_field(reply, "error"); !failure.is_null()) {
+    is_last_call_refused_ = true;
     return make_error("{} failed: {}", method, json::serialize(failure).substr(0, max_error_bytes));
+  }
   if (response->status != 200 || !reply.is_object() || !reply.get_object().contains("result"))
     return make_error("{} failed: the reply has status {} and no result", method, response->status);
   return std::move(reply.at("result"));

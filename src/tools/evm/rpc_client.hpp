@@ -37,6 +37,8 @@ class RpcClient {
   explicit RpcClient(const net::Url& url, Duration timeout = 10s);
 
   [[nodiscard]] Result<boost::json::value> call_method(std::string_view method, boost::json::array parameters = {});
+  // Whether the node answered the last call with a JSON-RPC error. After any other failure it may have executed it.
+  bool is_last_call_refused() const { return is_last_call_refused_; }
   // For a method that returns a number.
   [[nodiscard]] Result<uint64_t> fetch_quantity(std::string_view method, boost::json::array parameters = {});
 
@@ -53,6 +55,7 @@ class RpcClient {
  private:
   net::HttpClient client_;
   std::string target_;
+  bool is_last_call_refused_ = false;
 };
 
 }  // namespace tuvalo::evm

@@ -2,6 +2,8 @@
 // nonce is the chain's, so after a restart or a reorganization the next transaction replaces whatever is pending.
 #pragma once
 
+#include <set>
+
 #include "evm/rpc_client.hpp"
 
 namespace tuvalo::evm {
@@ -27,14 +29,25 @@ class TransactionSender {
   [[nodiscard]] Result<std::optional<Word>> send_call(const Call& call, uint64_t block, bool is_urgent);
   // Executes `call` at most once, and waits for its receipt. Fails if it reverts.
   [[nodiscard]] Result<Receipt> execute_call(const Call& call, Duration timeout = 300s);
+  // After execute_call() has failed: whether its transaction may still be included.
+  bool may_have_effect() const { return !attempts_.sent_hashes.empty(); }
 
  private:
+  // The transactions with one nonce.
+  struct Attempts {
+    std::optional<Transaction> last_transaction;
+    std::optional<Transaction> outbid_transaction;  // The next one's fees must exceed its fees.
+    bool has_accepted_transaction = false;
+    std::set<Word> sent_hashes;  // of those that the node has not refused
+  };
+
+  Result<Transaction> build_transaction(const Call& call, uint64_t nonce);
   Result<std::optional<Word>> send_with_nonce(const Call& call, uint64_t nonce, bool is_urgent);
 
   RpcClient& rpc_;
   AccountKey key_;
   SenderOptions options_;
-  std::optional<Transaction> last_transaction_;
+  Attempts attempts_;
   std::chrono::steady_clock::time_point resend_time_;
 };
 

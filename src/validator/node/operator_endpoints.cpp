@@ -38,12 +38,12 @@ void serve_bridge_request(Validator& validator, const api::PublicApi& api, const
   // The sender repeats a report until a view lists it.
   if (request->report) validator.submit_record(*request->report, [](const Result<>&) {});
   const ValidatorStatus status = validator.get_status();
-  const bool is_current = status.is_member && status.is_state_current;
-  validator.read_state([&api, responder, is_current, request = std::move(*request)](const execution::State* state) {
+  validator.read_state([&api, responder, status, request = std::move(*request)](const execution::State* state) {
     if (state == nullptr || state->is_frozen())
       return responder->reply(api.make_error_response(503, "the validator has no state of protocol version 4 yet"));
     execution::BridgeView view = state->get_bridge_view(request);
-    view.is_current = is_current;
+    view.is_current = status.is_member && status.is_state_current;
+    view.validator_index = status.own_index;
     responder->reply(api::make_binary_response(view));
   });
 }
