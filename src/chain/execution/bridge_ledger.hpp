@@ -53,8 +53,8 @@ struct BridgeView {
   std::map<protocol::ValidatorIndex, protocol::BridgeReport> reports;
   std::vector<DepositStatus> deposit_statuses;
   std::optional<uint64_t> last_deposit_id;  // the highest that is credited
-  TUVALO_FIELDS(chain_id, height, is_current, validator_index, inflow_micro_usd, withdrawal_count, withdrawal_root, evicted_withdrawals,
-                withdrawals, sets, reports, deposit_statuses, last_deposit_id)
+  TUVALO_FIELDS(chain_id, height, is_current, validator_index, inflow_micro_usd, withdrawal_count, withdrawal_root,
+                evicted_withdrawals, withdrawals, sets, reports, deposit_statuses, last_deposit_id)
 };
 
 // A chain is "connected" from the first block in which a quorum has sent a BridgeReport.

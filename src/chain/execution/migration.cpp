@@ -12,11 +12,13 @@ void add_liabilities_to_inflow(StateData& state) {
     state.bridge.add_inflow(static_cast<uint64_t>(std::clamp<__int128>(amount, 0, INT64_MAX)));
   };
   const StakingTotals& staking = state.operators.staking.get_totals();
-  add_amount((staking.genesis_stake + staking.deposited + staking.fees_paid - staking.withdrawn - staking.slashed).value);
+  add_amount(
+      (staking.genesis_stake + staking.deposited + staking.fees_paid - staking.withdrawn - staking.slashed).value);
   add_amount(state.exchange.compute_totals().net_deposits);
   add_amount(state.unpaid_fees.value);
   add_amount(state.insurance_deposits.value);
-  for (const protocol::AccountId& id : state.accounts.list_ids()) add_amount(state.accounts.sum_held_deposits(id).value);
+  for (const protocol::AccountId& id : state.accounts.list_ids())
+    add_amount(state.accounts.sum_held_deposits(id).value);
 }
 
 }  // namespace

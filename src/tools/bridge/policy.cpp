@@ -175,8 +175,7 @@ std::optional<std::string> AlarmDetector::find_alarm(const Observations& observa
     // An EVM node with an old head shows handovers to sets that the chain has since evicted.
     suspicions[suspicion] = is_contract_current || set->first > observations.sets.rbegin()->first;
   }
-  if (observations.deficit_micro_usd > 0)
-    suspicions[deficit_suspicion] = is_contract_current;
+  if (observations.deficit_micro_usd > 0) suspicions[deficit_suspicion] = is_contract_current;
   // A validator that has left follows the chain no further, so its state lacks every later statement.
   if (validator_state == ValidatorState::outside_set) suspicions.clear();
 

@@ -55,7 +55,7 @@ class AlarmDetector {
   void update_timers(const Suspicions& suspicions, TimePoint now);
 
   std::map<std::string, Timer> timers_;  // by suspicion
-  ContractStatePtr checked_contract_;             // the last state whose checkpoints were all genuine
+  ContractStatePtr checked_contract_;    // the last state whose checkpoints were all genuine
 };
 
 // A transaction that is due. It is a statement that needs signatures, or else a finished call.

@@ -64,11 +64,11 @@ Result<> run_bridge(const Config& config) {
   Watcher watcher(shared, TUVALO_TRY(ValidatorClient::create(config)));
   Relayer relayer(shared);
   ClientLimiter limiter;
-  const auto server =
-      TUVALO_TRY(net::start_http_server({.address = config.listen, .max_body_bytes = max_request_body_bytes},
-                                        [&](const net::HttpRequest& request, const auto& responder) {
-                                          responder->reply(limiter.answer_request(shared, request, net::SystemClock().get_now()));
-                                        }));
+  const auto server = TUVALO_TRY(
+      net::start_http_server({.address = config.listen, .max_body_bytes = max_request_body_bytes},
+                             [&](const net::HttpRequest& request, const auto& responder) {
+                               responder->reply(limiter.answer_request(shared, request, net::SystemClock().get_now()));
+                             }));
   spdlog::info("bridging the contract {}, with gas from {}", evm::format_data(contract),
                evm::format_data(evm_key.get_address()));
 

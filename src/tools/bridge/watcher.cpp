@@ -33,8 +33,8 @@ Result<> check_head_age(const ContractState& contract, uint64_t now_s) {
   return make_error("the EVM node's latest block is more than {} s old", max_age_s);
 }
 
-// `view` has the statuses of the deposits from `first_index`. An uncredited one is owed too, and so backs nothing. So is
-// a conflicting one until it is final and raises the alarm itself, because finality may outlast the dispute period.
+// `view` has the statuses of the deposits from `first_index`. An uncredited one is owed too, and so backs nothing. So
+// is a conflicting one until it is final and raises the alarm itself, because finality may outlast the dispute period.
 uint64_t compute_deficit(const ContractState& contract, size_t first_index, const BridgeView& view) {
   unsigned __int128 owed = view.inflow_micro_usd;
   for (size_t index = first_index; index < first_index + view.deposit_statuses.size(); ++index) {
@@ -121,7 +121,9 @@ Result<bool> Watcher::compare_chains(const ContractStatePtr& contract, bool is_c
   }
   // Only the executed state tells membership: a thief can forge the proof of an epoch that lacks this validator.
   const crypto::SigningKey* member_key = find_member_key(view);
-  shared_.report_outcome("consensus_key", member_key != nullptr ? Result<>() : make_error("the chain's newest set has none of this process's keys"));
+  shared_.report_outcome("consensus_key", member_key != nullptr
+                                              ? Result<>()
+                                              : make_error("the chain's newest set has none of this process's keys"));
   if (!TUVALO_TRY(store_withdrawals(view))) return view.is_current;
 
   const std::lock_guard lock(shared_.mutex);
@@ -237,7 +239,8 @@ void Watcher::prepare_report(const ContractState& contract, const BridgeView& vi
                                       view.withdrawal_count, shared_.config.public_url};
   const bool is_known = std::ranges::any_of(view.reports, [&](const auto& entry) {
     const auto& [validator, known] = entry;
-    return validator == view.validator_index && known.url == report.url && known.governing_epoch == report.governing_epoch &&
+    return validator == view.validator_index && known.url == report.url &&
+           known.governing_epoch == report.governing_epoch &&
            known.stored_withdrawal_count + execution::BridgeLedger::eviction_count > report.stored_withdrawal_count &&
            known.height + max_report_age_blocks > report.height;
   });
