@@ -1,6 +1,6 @@
 # An independent check of bundles and heartbeats
 
-A tester (a model) that wrote none of the code used the real programs for 32 minutes, on devnets of 4 to 21 validators that shared three busy cores.
+A tester (a model) that wrote none of the code used the real programs for about 35 minutes, fixes included, on devnets of 4 to 21 validators that shared three busy cores.
 
 ## What was promised
 
@@ -38,6 +38,8 @@ The C++ SDK ran only inside the gateway, the terminal and the load. The lying pr
 | Unregistered, unfunded, 12 USD and emptied accounts, and a key revoked inside a batch | Right. An unfunded account's batch of 128 is always refused, and one of 64 passes |
 | About 2,100 signed bundles with 19 kinds of mutation in their header, slots, sequence, signature or proofs | No crash, no second outcome, and no promise for an invalid one |
 | Gateway batches of up to 201 that place, modify and cancel, with repeated ids and races | Its open orders equal the chain's |
+| The gateway's atomic batches, with races and 12 kills amid a batch of 100 | All or none, and once after a retry |
+| 64 and 65 actions of two slots, and 300 of mixed sizes | Each has its outcome, and 65 get a clear error |
 | A gateway and chain of release 0.5.0, killed amid batches and upgraded, three times | After retries, each of 240 orders rests once |
 | 128 cancels at nine times the capacity | 56-67% pass as one bundle, 13-15% in bundles of 16, and 1-11% alone |
 | Blocks of 10, 250 and 400 ms, and client clocks up to an hour wrong | A clock that is an hour fast costs one move |
