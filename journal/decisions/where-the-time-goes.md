@@ -217,3 +217,5 @@ At 150,000 the validators still mostly wait: 11 ms for lanes, 4 for the proposal
 - **At 400,000 the processors break first.** A round takes over 50 ms, execution is 63 ms behind on the median validator and 920 on the worst, and lanes refuse at their bounds. Each block is
   executed three times, by `speculation`, `execution` and `replica`, which is 2.7 of the 9.9 µs. Every validator also hashes and logs the padded form, about 410 bytes per order on disk for 153 received.
   The largest function, `exchange::apply_action`, has about 6% of the time.
+- **A client's profile is flat.** With 11 clients and 25,000 orders/s on one loaded machine, in one run: 12% of the samples were in `send`, 11% in verifying promises, 10% in `epoll_wait`, 3% in signing
+  and 2% in sealing. All but the last two follow the packet count, so the next gain is in fewer packets, and not in faster code.

@@ -115,7 +115,11 @@ class ExecutedChain : public TestChain {
       body.orders =
           seal_single_orders(chain_id, key->get_secret(), key->get_epoch().value, std::exchange(single_orders_, {}));
     add_batch(0, std::move(body), std::exchange(verdict, {}));
-    for (Bytes& record : std::exchange(records_, {})) add_batch(full.batches.size(), {{}, {std::move(record)}}, {});
+    for (Bytes& record : std::exchange(records_, {})) {
+      BatchBody record_body;
+      record_body.records.push_back(std::move(record));
+      add_batch(full.batches.size(), std::move(record_body), {});
+    }
     Block block = start_block(time_ms += 50);
     block.epoch = epoch;
     block.payload.lane_tips = lane_tips;

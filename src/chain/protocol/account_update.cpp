@@ -6,7 +6,8 @@ namespace tuvalo::protocol {
 namespace {
 
 // Versions 1 and 2 have only the first two. With the others, `first_fill_number` follows the other fields.
-TUVALO_NAMED_ENUM(UpdateKind, unregistered, registered, with_fill_number, compact)
+enum class UpdateKind : uint8_t { unregistered, registered, with_fill_number, compact };
+constexpr UpdateKind get_last_value(UpdateKind) { return UpdateKind::compact; }
 
 void visit_body(auto& update, const auto& visit) {
   visit(update.previous_height, update.salt, update.outcomes, update.events, update.balance, update.positions,
