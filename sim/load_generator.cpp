@@ -27,20 +27,24 @@ LoadGenerator::LoadGenerator(Cluster& cluster, HostId host, protocol::ValidatorI
 
 void LoadGenerator::on_tick() {
   if (!is_registered_ && get_unresolved_count() == 0) std::ignore = client_->register_account(keys_);
-  for (due_order_count_ += orders_per_second_ * (send_interval / 1.0s); due_order_count_ >= 1; --due_order_count_) {
-    submit_order();
-  }
+  due_order_count_ += orders_per_second_ * (send_interval / 1.0s);
+  const size_t order_count = static_cast<size_t>(due_order_count_) / burst_size_ * burst_size_;
+  due_order_count_ -= static_cast<double>(order_count);
+  for (size_t index = 0; index < order_count; ++index) submit_order();
   loop_.post_after(send_interval, [this] { on_tick(); });
 }
 
 void LoadGenerator::submit_order() {
   const uint64_t tag = records_.size();
   const LoadRecord& record = records_.emplace_back(scheduler_.get_now(), scheduler_.draw_chance(cancel_percent));
-  protocol::TradingAction action = protocol::CancelOrder{tag};
+  // It names an order of the previous burst.
+  protocol::TradingAction action = protocol::CancelOrder{tag - std::min(tag, burst_size_ - 1)};
   if (!record.is_cancel) {
     action = protocol::PlaceOrder{.client_order_id = tag + 1, .price = oracle_price, .size = protocol::Size(1)};
   }
-  TUVALO_ASSERT(client_->submit(keys_.get_account_id(), action, {.tag = tag}));
+  const protocol::AccountId account = keys_.get_account_id();
+  TUVALO_ASSERT(uses_bundles_ ? client_->enqueue(account, action, {.tag = tag}).has_value()
+                              : client_->submit(account, action, {.tag = tag}).has_value());
 }
 
 void LoadGenerator::on_preconfirmed(const client::OrderRef& order, const client::PreconfirmedPtr& /*preconfirmed*/) {

@@ -31,6 +31,12 @@ class LoadGenerator final : client::Listener {
   // Requires is_registered().
   void set_rate(double orders_per_second) { orders_per_second_ = orders_per_second; }
 
+  // The client then bundles the orders, which come `burst_size` at a time. By default each has its own signature.
+  void enable_bundles(size_t burst_size) {
+    uses_bundles_ = true;
+    burst_size_ = burst_size;
+  }
+
   const std::vector<LoadRecord>& get_records() const { return records_; }
   size_t get_unresolved_count() const { return client_->get_unresolved_count(); }
 
@@ -54,6 +60,8 @@ class LoadGenerator final : client::Listener {
   std::shared_ptr<client::Client> client_;
   bool is_funded_;
   bool is_registered_ = false;
+  bool uses_bundles_ = false;
+  size_t burst_size_ = 1;
   double orders_per_second_ = 0;
   double due_order_count_ = 0;
   std::vector<LoadRecord> records_;  // by tag
