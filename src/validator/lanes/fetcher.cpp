@@ -48,7 +48,10 @@ Chain Fetcher::require_chain(const LaneTip& from, const LaneTip& to, ValidatorIn
   }
   if (origin == Origin::announced && count_announced_requests(to.lane) >= max_announced_request_count) return chain;
   Request& request = requests_[chain.missing.digest];
-  request = {{chain.missing, from.sequence}, holder, origin, context_.now};
+  request = {{chain.missing, from.sequence}, holder, origin, context_.now, context_.now};
+  // A chain shows one gap at a time, from the newest, and each gap would otherwise get its own fetch delay.
+  if (const Request& later = finished_requests_[to.lane]; chain.missing.sequence < later.message.tip.sequence)
+    request.missing_time = later.missing_time;
   load_batches(request);
   if (is_due(request)) send_due_requests();
   return chain;
@@ -103,7 +106,10 @@ void Fetcher::send_due_requests() {
 }
 
 void Fetcher::on_batch_stored(const protocol::Hash& digest) {
-  has_progress_ |= requests_.erase(digest) > 0;
+  if (const auto finished = requests_.extract(digest)) {
+    finished_requests_[finished.mapped().message.tip.lane] = finished.mapped();
+    has_progress_ = true;
+  }
   peer_requests_.remove_item(digest);
 }
 
@@ -189,7 +195,7 @@ Duration Fetcher::get_fetch_delay() const {
 bool Fetcher::is_due(const Request& request) const {
   const ValidatorIndex lane = request.message.tip.lane;
   const bool may_be_in_flight = lane != context_.own_index && !context_.is_silent(lane);
-  return !may_be_in_flight || request.start_time + get_fetch_delay() <= context_.now;
+  return !may_be_in_flight || request.missing_time + get_fetch_delay() <= context_.now;
 }
 
 void Fetcher::on_tick() {

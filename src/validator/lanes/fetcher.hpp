@@ -40,6 +40,7 @@ class Fetcher {
     ValidatorIndex holder = 0;
     Origin origin = Origin::requested;
     Instant start_time;
+    Instant missing_time;  // since when this batch or a later one of its lane has been missing
     bool is_sent = false;  // whether the fetch delay is over
   };
 
@@ -63,6 +64,7 @@ class Fetcher {
 
   Context& context_;
   std::map<protocol::Hash, Request> requests_;
+  std::map<ValidatorIndex, Request> finished_requests_;  // the last of each lane
   catch_up::DigestRequests peer_requests_;
   // Each counts as withheld unless its lane has sent it too by the deadline.
   std::map<protocol::Hash, FetchedBatch> fetched_batches_;

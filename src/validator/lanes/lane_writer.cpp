@@ -69,8 +69,9 @@ void LaneWriter::store_batch(const Outstanding& entry) {
 
 void LaneWriter::disseminate(Outstanding& entry, bool is_relayed) {
   const size_t byte_count = entry.batch->body.get_byte_count();
+  entry.is_carried = is_relayed;
   const std::optional<ValidatorIndex> relay =
-      is_relayed ? relay_planner_.assign_relay(byte_count) : relay_planner_.choose_relay(byte_count);
+      is_relayed ? relay_planner_.assign_burst_relay(byte_count) : relay_planner_.choose_relay(byte_count);
   std::vector<ValidatorIndex> recipients =
       relay ? context_.view.upcoming_leaders : context_.list_peers(context_.own_index);
   const auto witnesses = strip_commitments(*entry.batch, entry.witnesses);
@@ -107,9 +108,11 @@ void LaneWriter::replace_failed_relays() {
   for (Outstanding& entry : outstanding_) {
     if (!entry.awaited_relay) continue;
     const bool is_silent = context_.is_silent(*entry.awaited_relay);
-    if (is_silent || entry.relay_send_time <= late_send_time) relay_planner_.on_relay_failed(*entry.awaited_relay);
-    // A relay that is only late has probably stalled, and will still forward the batch.
-    if (!is_silent) continue;
+    if (!is_silent && entry.relay_send_time > late_send_time) continue;
+    relay_planner_.on_relay_failed(*entry.awaited_relay);
+    // A relay that is only late has probably stalled, and will still forward the batch. But a proposal follows a carried
+    // batch at once, and every voter would fetch it over this link.
+    if (!is_silent && !entry.is_carried) continue;
     const std::optional<ValidatorIndex> relay = relay_planner_.assign_relay(entry.batch->body.get_byte_count());
     if (relay && !relay_planner_.has_failed(*relay))
       send_to_relay(entry, *relay, strip_commitments(*entry.batch, entry.witnesses));
@@ -161,7 +164,8 @@ void LaneWriter::on_acknowledgement(const LaneTip& tip) {
   for (size_t index = 0; last_index && index <= *last_index; ++index) {
     Outstanding& entry = outstanding_[index];
     if (std::exchange(entry.is_acknowledged, true)) continue;
-    add_round_trip(context_.now - entry.send_time);
+    // An earlier batch may have waited for a failed leader, which is no congestion.
+    if (index == *last_index) add_round_trip(context_.now - entry.send_time);
     relay_planner_.on_acknowledged(entry.batch->body.get_byte_count());
     context_.commands.emplace_back(AcknowledgeToken{entry.token});
   }

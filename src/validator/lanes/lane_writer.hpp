@@ -60,6 +60,7 @@ class LaneWriter {
     // For a relayed batch: the leaders that have got it from this validator.
     std::optional<std::vector<ValidatorIndex>> direct_recipients;
     bool is_acknowledged = false;
+    bool is_carried = false;  // by a leader, through a relay whatever the lane's rate
     std::optional<ValidatorIndex> awaited_relay;
     Instant relay_send_time;
   };

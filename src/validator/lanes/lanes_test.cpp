@@ -336,7 +336,7 @@ TEST_F(LanesTest, UnsolicitedReplyWithABadSignatureDoesNotCostTheVote) {
   const BlockPtr block = make_block(1, genesis, {batch->get_tip()});
   nodes[5].lanes->check_payload(now, block, genesis);
   inject_message(0, 5,
-                 BatchReply{{std::make_shared<protocol::Batch>(protocol::Batch{batch->header, {}, batch->body})}});
+                 BatchReply{{BatchPtr(std::make_shared<protocol::Batch>(protocol::Batch{batch->header, {}, batch->body}))}});
   advance(options.fetch_delay);
   EXPECT_EQ(nodes[5].accepted_blocks, std::vector{block});
 }
@@ -534,6 +534,42 @@ TEST_F(LanesTest, LateRelayIsAvoidedAndItsBatchIsSentAgainOnceItIsSilent) {
   advance(1ms);
   EXPECT_EQ(nodes[6].stored_batch_count, 12);
   EXPECT_EQ(nodes[6].lanes->get_fetch_count(), 0);
+}
+
+TEST_F(LanesTest, CarriedBatchIsSentAgainOnceItsRelayIsLate) {
+  is_lost = [](auto, auto recipient) { return recipient == 3; };
+  for (uint64_t token = 1; token <= 4; ++token) {
+    const protocol::BatchBody body = make_body(token, 100);
+    nodes[0].lanes->submit_batch(now, BatchToken(token), body, body.compute_digest(), true);
+  }
+  run_until_idle();
+  EXPECT_EQ(nodes[6].stored_batch_count, 3);
+  advance(10ms);
+  EXPECT_EQ(nodes[6].stored_batch_count, 4);
+  EXPECT_EQ(nodes[6].lanes->get_fetch_count(), 0);
+}
+
+TEST_F(LanesTest, SeveralGapsOfALaneShareOneFetchDelay) {
+  for (uint64_t token = 1; token <= 8; ++token) {
+    is_lost = [token](auto, auto recipient) { return recipient == 6 && token % 2 == 1; };
+    submit(0, token);
+  }
+  is_lost = [](auto, auto) { return false; };
+  EXPECT_TRUE(is_accepted_by(6, propose(1, genesis), genesis));
+  EXPECT_EQ(nodes[6].lanes->get_fetch_count(), 4);
+}
+
+TEST_F(LanesTest, AWaitForFailedLeadersDoesNotLengthenTheFetchDelay) {
+  is_lost = [](auto sender, auto recipient) { return sender == 6 && (recipient == 1 || recipient == 2); };
+  for (uint64_t token = 1; token <= 10; ++token) {
+    submit(6, token);
+    advance(10ms);
+  }
+  nodes[6].lanes->set_leader_view({{3, 4}});
+  run_until_idle();
+  is_lost = [](auto sender, auto recipient) { return sender == 0 && recipient == 6; };
+  submit(0, 1);
+  EXPECT_TRUE(is_accepted_by(6, propose(3, genesis), genesis));
 }
 
 TEST_F(LanesTest, HotLaneIsStillRelayedAfterAPause) {

@@ -49,7 +49,7 @@ struct BatchRequest {
 };
 
 struct BatchReply {
-  std::vector<BatchPtr> batches;  // newest first, so that each is named by the one before it
+  std::vector<protocol::UnpaddedBatch> batches;  // newest first, so that each is named by the one before it
   TUVALO_FIELDS(batches)
 };
 

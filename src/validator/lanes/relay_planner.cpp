@@ -64,6 +64,13 @@ std::optional<ValidatorIndex> RelayPlanner::choose_relay(size_t byte_count) {
   return assign_relay(byte_count);
 }
 
+// The burst counts before its window ends. Under an even load no lane would be below the mean, so none could relay it.
+std::optional<ValidatorIndex> RelayPlanner::assign_burst_relay(size_t byte_count) {
+  mean_bytes_per_second_ +=
+      smoothing_factor * byte_count / (rate_window / 1.0s) / context_.committee->get_validators().size();
+  return assign_relay(byte_count);
+}
+
 std::optional<ValidatorIndex> RelayPlanner::assign_relay(size_t byte_count) {
   std::optional<ValidatorIndex> relay;
   std::tuple<bool, bool, double> lowest_cost;

@@ -26,6 +26,8 @@ class RelayPlanner {
   std::optional<ValidatorIndex> choose_relay(size_t byte_count);
   // Like choose_relay(), for a batch that is to be relayed if any peer has spare bandwidth.
   std::optional<ValidatorIndex> assign_relay(size_t byte_count);
+  // For a batch that the measured rates do not predict, such as a leader's carried orders.
+  std::optional<ValidatorIndex> assign_burst_relay(size_t byte_count);
   // The share of this lane's bytes that is relayed.
   double get_relayed_share() const { return relayed_share_; }
 

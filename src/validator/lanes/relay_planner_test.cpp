@@ -101,6 +101,15 @@ TEST_F(RelayPlannerTest, UsesASlowValidatorOnlyIfEveryOtherRelayHasFailed) {
   EXPECT_THAT(count_relayed_batches(300), ElementsAre(Key(3), Key(4), Key(5), Key(6), Key(7), Key(8), Key(9)));
 }
 
+TEST_F(RelayPlannerTest, SpreadsABurstOverLanesThatAllHaveTheMeanRate) {
+  std::map<ValidatorIndex, size_t> byte_counts;
+  for (ValidatorIndex lane = 0; lane < 12; ++lane) byte_counts[lane] = lane == 1 ? 990 : 1000;
+  measure_rates(byte_counts);
+  std::set<ValidatorIndex> relays;
+  for (int index = 0; index < 32; ++index) relays.insert(planner.assign_burst_relay(batch_byte_count).value());
+  EXPECT_THAT(relays, ElementsAre(3, 4, 5, 6, 7, 8, 9, 10, 11));
+}
+
 TEST_F(RelayPlannerTest, SpreadsBatchesInProportionToSpareRate) {
   measure_rates({{0, 115'000}, {3, 5000}});  // the mean is 10,000, so lane 3 has half the spare rate of lane 4
   const auto counts = count_relayed_batches(850);

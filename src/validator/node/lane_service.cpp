@@ -160,8 +160,8 @@ void LaneService::evict_batches(protocol::Height executed_height) {
 }
 
 void LaneService::load_batches(const lanes::LoadBatches& load) {
-  auto on_read = [this, peer = load.peer](std::vector<protocol::BatchPtr> batches) {
-    lanes_.on_batches_loaded(context_.clock.get_now(), peer, {std::move(batches)});
+  auto on_read = [this, peer = load.peer](const std::vector<protocol::BatchPtr>& batches) {
+    lanes_.on_batches_loaded(context_.clock.get_now(), peer, {{batches.begin(), batches.end()}});
     drain_.request();
   };
   context_.ledger.read_pending_batches(load.request.tip.digest, load.request.after_sequence, load.max_byte_count,
