@@ -21,16 +21,25 @@ constexpr size_t checker_count = validator_count / 3 + 1;
 constexpr size_t guard_count = 2 * validator_count / 3 + 1;
 constexpr size_t generators_per_lane = 3;
 constexpr double capacity_per_second = 20'000;
-constexpr size_t pushed_witness_bytes = sizeof(crypto::SealedWitness) - sizeof(protocol::OrderId);
-constexpr size_t reply_bytes_per_order = 100 + 2 * 190;  // its outcome, and the promises of two leaders
+constexpr size_t burst_size = 16;
+
+struct OrderBytes {
+  size_t entry = 0;
+  size_t witness = 0;
+  size_t replies = 0;  // its outcome, and the promises of two leaders
+};
+constexpr OrderBytes single_order_bytes{sizeof(crypto::SealedEntry),
+                                        sizeof(crypto::SealedWitness) - sizeof(protocol::OrderId), 100 + 2 * 190};
+// Under overload, a client sends a burst's cancels and its orders in two bundles.
+constexpr size_t mean_bundle_size = burst_size / 2;
+constexpr OrderBytes bundled_order_bytes{32 + 114 / mean_bundle_size, 128 + 65 / mean_bundle_size,
+                                         100 + 2 * 190 / mean_bundle_size};
 
 // The links carry `capacity_per_second` orders, their replies and an idle chain's messages.
-double compute_link_bytes_per_second(size_t witness_recipient_count) {
-  const size_t peer_bytes_per_order =
-      (sizeof(crypto::SealedEntry) * validator_count + pushed_witness_bytes * witness_recipient_count) *
-      (validator_count - 1) / validator_count;
-  return capacity_per_second * static_cast<double>(peer_bytes_per_order + reply_bytes_per_order) / validator_count +
-         600'000;
+double compute_link_bytes_per_second(const OrderBytes& bytes, size_t witness_recipient_count) {
+  const size_t peer_bytes_per_order = (bytes.entry * validator_count + bytes.witness * witness_recipient_count) *
+                                      (validator_count - 1) / validator_count;
+  return capacity_per_second * static_cast<double>(peer_bytes_per_order + bytes.replies) / validator_count + 600'000;
 }
 
 using flow::Stage;
@@ -60,7 +69,8 @@ class Overload : public testing::Test {
   // The first lane gets `first_share` of the flow, and the other `lane_count` - 1 equal shares.
   void start(double first_share = 1.0 / validator_count, size_t lane_count = validator_count) {
     const int seed = GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() : 0;
-    link_bytes_per_second = compute_link_bytes_per_second(pushes_to_guards ? guard_count : checker_count);
+    link_bytes_per_second = compute_link_bytes_per_second(uses_bundles ? bundled_order_bytes : single_order_bytes,
+                                                          pushes_to_guards ? guard_count : checker_count);
     const uint64_t max_guard_rate = pushes_to_guards ? ClusterOptions().max_guard_push_orders_per_second : 0;
     cluster.emplace(ClusterOptions{
         .seed = static_cast<uint64_t>(seed),
@@ -100,7 +110,9 @@ class Overload : public testing::Test {
       if (submit != nullptr && submit->needs_promises) light_order_count += submit->envelopes.size();
       return frame;
     };
-    return generators.emplace_back(*cluster, host, lane, deposit_usd);
+    LoadGenerator& generator = generators.emplace_back(*cluster, host, lane, deposit_usd);
+    if (uses_bundles) generator.enable_bundles(burst_size);
+    return generator;
   }
 
   bool wait_until(const std::function<bool()>& condition) { return cluster->scheduler.run_until(condition, 30s); }
@@ -168,6 +180,7 @@ class Overload : public testing::Test {
   static constexpr HostId first_generator_host = 32;
   Stage limited_stage = Stage::network;
   bool pushes_to_guards = false;
+  bool uses_bundles = false;
   double link_bytes_per_second = 0;
   double configured_link_factor = 1;  // how much faster the validators take their links to be
   uint64_t snapshot_blocks = 10'000;
@@ -225,6 +238,45 @@ TEST_P(OverloadOf, TwiceTheCapacityKeepsTheRateAndTheCancelsAndEndsWithTheLoad) 
   EXPECT_EQ(summarize(recovered).refused_count, 0);
   EXPECT_LT(summarize(recovered).max_finality_delay, 100ms);
   EXPECT_EQ(light_order_count, 0);
+}
+
+class OverloadOfBundles : public OverloadOf {
+ protected:
+  // Returns the summary of 2 s after the onset. `load` is a multiple of the capacity.
+  Summary run_overload(double load) {
+    uses_bundles = true;
+    start();
+    offer_load(0.3, 500ms);
+    offer_load(load, limited_stage == Stage::execution ? 3s : 1s);
+    const Period overload = offer_load(load, 2s);
+    resolve_orders();
+    EXPECT_EQ(summarize().dropped_count, 0);
+    return summarize(overload);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(, OverloadOfBundles,
+                         testing::Values(Limit{Stage::network, true}, Limit{Stage::verification},
+                                         Limit{Stage::execution}),
+                         testing::PrintToStringParamName());
+
+TEST_P(OverloadOfBundles, TwiceTheCapacityKeepsTheRateAndTheCancels) {
+  const Summary summary = run_overload(2);
+  EXPECT_GT(summary.finished_count, 0.9 * capacity_per_second * 2);
+  if (limited_stage == Stage::network) {
+    EXPECT_GT(summary.saved_count, 0.9 * capacity_per_second * 2);
+  }
+  EXPECT_LT(summary.refused_cancel_count, summary.refused_count / 10);
+}
+
+// Cancels are 30% of the flow, so they alone exceed the capacity.
+TEST_P(OverloadOfBundles, FourTimesTheCapacityKeepsTheRateAndMostCancels) {
+  const Summary summary = run_overload(4);
+  if (limited_stage == Stage::execution) {
+    EXPECT_NONFATAL_FAILURE(EXPECT_GT(summary.saved_count, 0) << "K34: every action was refused", "K34: ");
+    return;
+  }
+  EXPECT_GT(summary.finished_count, 0.9 * capacity_per_second * 2);
+  EXPECT_LT(summary.refused_cancel_count, summary.refused_count / 5);
 }
 
 TEST_P(OverloadOf, OneLaneRefusesNothingOnTheQuietLanes) {

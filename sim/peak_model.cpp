@@ -51,7 +51,8 @@ std::string format_percentiles(std::vector<double> delays_ms) {
 
 class PeakModel {
  public:
-  explicit PeakModel(Options options) : options_(std::move(options)), cluster_(make_cluster_options(options_.seed, options_.validator_count)) {
+  explicit PeakModel(Options options)
+      : options_(std::move(options)), cluster_(make_cluster_options(options_.seed, options_.validator_count)) {
     cluster_.start_all();
     wait_until([&] { return cluster_.has_caught_up(protocol::Height(10)); });
     for (HostId host = 0; host < stakes_usd.size(); ++host) {
@@ -170,7 +171,8 @@ int main(int argc, char** argv) try {
   app.add_option("--stalls", options.stalls_per_second, "Stalls of 3-25 ms, per host and second");
   app.add_option("--validators", options.validator_count, "The first 21 take the orders")
       ->check(CLI::Range(options.validator_count, tuvalo::protocol::max_validator_count));
-  app.add_option("--bundle-size", options.bundle_size, "Orders that a client enqueues at once")->check(CLI::Range(1, 128));
+  app.add_option("--bundle-size", options.bundle_size, "Orders that a client enqueues at once")
+      ->check(CLI::Range(1, 128));
   app.add_option("--fault", options.fault, "What happens to six validators at once, or to a leader twice a second")
       ->check(CLI::IsMember({"none", "kill", "power-loss", "kill-leaders", "pause-leaders"}));
   app.add_flag("--log", options.has_log, "Print the validators' logs");

@@ -115,6 +115,42 @@ With 29% of stake dead, one run in six still dropped two orders, and none of 16 
 | Waiting up to 600 ms before any large carry, on idle links too | A trader who skips its ingress then got others refused, and 155 pre-confirmed orders dropped |
 | Draining for 100 ms after blocks resume | 0.91-0.96 of the capacity against 0.92-0.96 |
 
+## Bundles
+
+`OverloadOfBundles` sends bursts of 16 actions at two and four times the capacity, over links sized for bundles. With verification as the limit the rate
+held at once, and with execution at twice the capacity ([K34](../bugs/k34-execution-overload-refuses-cancels.md)). On links it did not. Rate is the share of the capacity that was admitted and saved, for the 2 s that start 1 s into twice the capacity, on 2 to 4 seeds.
+Each row includes those above.
+
+| Change | What the trace showed | Rate | Blocks |
+|---|---|---|---|
+| None | Validators that lacked one queued batch fetched whole blocks of 1.3 to 2.7 MB, with their padding, four times the pushed bytes. Fetched batches were padded too | 0.30, 0.52 | 20, 39 |
+| On busy links only the lanes fetch a known block, for 1 s. They send no padding | The generator cancelled the order just before, so a client could not move its cancels first. Bundles shrank to 1.4 actions | 0.52 | 38-40 |
+| The test's cancels name an earlier burst (no change of the product) | Forwarded promise requests took an eighth of each link | 0.82 | 37-41 |
+| Under `network` pressure, an account above its share gets no forwarded request | | 0.96-0.97; 0.87-0.94 at four times | 39-40 |
+
+The last change also gains single orders 15% over a whole run at twice the capacity (8 seeds). It costs those accounts their pre-confirmations while the links are full.
+A trader who cancels orders of the same burst still halves the links' capacity while it is refused.
+
+Two changes to the network stage removed the failures of single orders at twice the capacity: 1 of 16 runs before, and 0 of 14 after, which is too few to prove a gain.
+*Stalled* is the time beyond the first 100 ms of each gap between blocks, as a mean without and with witnesses for guards.
+
+| Change | Stalled, ms |
+|---|---|
+| Neither | 736, 583 |
+| A lane drains while its oldest order waits for finality, not only until the first block. Its threshold was 300 ms in this row, and is the drain's 150 ms now | 658, 567 |
+| Also: a surge must exceed the mean lane's rate, not 1.6 times it, and needs no pause of the acknowledgements. One lane had found the overload 130 ms late, with 2.2 MB queued | 590, 537 |
+
+| What failed | Result |
+|---|---|
+| Waiting up to 100 or 600 ms before a large carry | One hot lane: longest gap 551 and 400 ms against 466, but 138 pre-confirmed orders dropped with 600 |
+| Capping the fetch delay at 40 ms | No change |
+| Relaying as soon as a lane is offered twice the mean | No change, and 2 of 16 runs failed |
+| The bound on undelivered orders for fair accounts too | Identical runs |
+| A surge without any late period | `StallsAndBurstsCauseNoPressure` failed |
+
+The three limiters remain. Blocks stop at the onset ([K18](../bugs/k18-slow-links-stop-blocks.md)) because leaders promise more than the links deliver in a slot, and a block needs those orders.
+A limit on promises would end that, but would leave a microburst without pre-confirmations, so it was not built.
+
 ## Not solved
 
 - With stalling hosts and witnesses for checkers only, the hot lane refuses orders on about one seed in six.

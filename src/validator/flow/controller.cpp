@@ -18,8 +18,8 @@ constexpr StageOptions execution_options = verification_options;
 // a late leader, and not for the link.
 constexpr double max_undelivered_seconds = 0.5;
 constexpr double min_link_queue_seconds = 0.15;
-// Consensus recovers from failed rounds only once the links are empty.
-constexpr Duration link_drain_block_age = 150ms;
+// Consensus recovers from failed rounds only once the links are empty, and the first blocks after them need fetches.
+constexpr Duration link_drain_age = 150ms;
 constexpr size_t surge_period_count = 5;
 constexpr double surge_ratio = 1.6;
 // A lane may always admit this part of the mean lane's rate, since a quiet one does not cause the queues that it sees.
@@ -129,9 +129,10 @@ std::optional<Pace> Controller::update_network_stage(Instant now, Duration elaps
   // Without acknowledgements, a stall and a growing queue look alike. Only the second follows a lasting rise in the
   // rate.
   if (network.find_min_arrival_rate(now, surge_period_count) >
-      surge_ratio * std::max({admitted_orders_.get_rate(), compute_mean_lane_rate(backlog), min_orders_per_second}))
+      std::max(surge_ratio * admitted_orders_.get_rate(), compute_mean_lane_rate(backlog)))
     network.apply_pressure(now);
-  if (backlog.finalized_block_age >= link_drain_block_age) network.force_drain();
+  const Duration finality_wait = queues_.at(static_cast<size_t>(Stage::consensus)).get_oldest_wait(now);
+  if (std::max(backlog.finalized_block_age, finality_wait) >= link_drain_age) network.force_drain();
   // A lane that is too quiet to be relayed does not cause the queue on its link.
   const double entries_per_second = backlog.direct_entries_per_second.value_or(0);
   const double min_rate =

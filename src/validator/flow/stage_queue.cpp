@@ -95,14 +95,12 @@ void StageQueue::finish_period(Instant now) {
 }
 
 Duration StageQueue::estimate_queue_delay(Instant now) const {
-  const Duration delay = std::max({get_oldest_age(now) - base_delay_, (drain_time_ - now) / 2, 0us});
+  const Duration delay = std::max({get_oldest_wait(now), (drain_time_ - now) / 2, 0us});
   return delay > get_noise_delay() || now < std::max(drain_time_, pressure_end_time_) ? delay : 0us;
 }
 
 double StageQueue::find_min_arrival_rate(Instant now, size_t period_count) const {
-  if (late_run_.period_count == 0 ||
-      get_oldest_age(now) <
-          std::max(options_.period * static_cast<int64_t>(period_count), late_run_.max_delay + options_.period))
+  if (late_run_.period_count == 0 || get_oldest_age(now) < options_.period * static_cast<int64_t>(period_count))
     return 0;
   int64_t min_count = INT64_MAX;
   for (int64_t end_count = admitted_count_; period_count > 0; --period_count) {

@@ -38,8 +38,9 @@ class StageQueue {
   bool is_under_pressure(Instant now) const { return now < pressure_end_time_; }
   // How long orders have lately waited in this stage, for a burst or for overload. Zero if that is within the noise.
   Duration estimate_queue_delay(Instant now) const;
-  // The least in the last `period_count` periods, if all their orders are queued and a late delay is still rising.
-  // Otherwise zero.
+  // The oldest order's age beyond the delay of an empty queue. It can be negative.
+  Duration get_oldest_wait(Instant now) const { return get_oldest_age(now) - base_delay_; }
+  // The least in the last `period_count` periods, if all their orders are queued and a period was late. Otherwise zero.
   double find_min_arrival_rate(Instant now, size_t period_count) const;
   Duration get_oldest_age(Instant now) const { return admissions_.empty() ? 0us : now - admissions_.front().time; }
 

@@ -78,12 +78,16 @@ std::optional<AdmissionRefusal> Server::admit(Session& session, const crypto::Pl
   const std::optional<flow::Denial> denial =
       credits_.admit_action(now, summary->account, summary->kind, !needs_promise, static_cast<int64_t>(order_count));
   if (denial == flow::Denial::quota) return AdmissionRefusal::account_quota;
-  if (denial || credits_.is_rationed(now, summary->account)) close_direct_path(session, now);
+  const bool is_rationed = denial || credits_.is_rationed(now, summary->account);
+  if (is_rationed) close_direct_path(session, now);
   if (denial) return expiry_window_.is_stalled ? AdmissionRefusal::stalled : AdmissionRefusal::overloaded;
 
   statistics_.admitted_count += order_count;
   batcher_.add(plain, session.id);
-  if (needs_promise || now < session.rationed_end_time || !credits_.is_within_quota(now, summary->account))
+  // A promise request is one more copy of the bundle, which would take an eighth of a full link.
+  const bool may_forward = !is_rationed || credits_.get_grant().bottleneck != flow::Stage::network;
+  if (may_forward &&
+      (needs_promise || now < session.rationed_end_time || !credits_.is_within_quota(now, summary->account)))
     forwarder_.add_bundle(plain, session.id, batcher_.get_open_token());
   if (batcher_.is_full()) seal_batch();
   return std::nullopt;

@@ -110,8 +110,8 @@ void LaneWriter::replace_failed_relays() {
     const bool is_silent = context_.is_silent(*entry.awaited_relay);
     if (!is_silent && entry.relay_send_time > late_send_time) continue;
     relay_planner_.on_relay_failed(*entry.awaited_relay);
-    // A relay that is only late has probably stalled, and will still forward the batch. But a proposal follows a carried
-    // batch at once, and every voter would fetch it over this link.
+    // A relay that is only late has probably stalled, and will still forward the batch. But a proposal follows a
+    // carried batch at once, and every voter would fetch it over this link.
     if (!is_silent && !entry.is_carried) continue;
     const std::optional<ValidatorIndex> relay = relay_planner_.assign_relay(entry.batch->body.get_byte_count());
     if (relay && !relay_planner_.has_failed(*relay))

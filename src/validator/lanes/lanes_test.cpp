@@ -335,8 +335,8 @@ TEST_F(LanesTest, UnsolicitedReplyWithABadSignatureDoesNotCostTheVote) {
   inject_message(0, 1, BatchMessage{batch});
   const BlockPtr block = make_block(1, genesis, {batch->get_tip()});
   nodes[5].lanes->check_payload(now, block, genesis);
-  inject_message(0, 5,
-                 BatchReply{{BatchPtr(std::make_shared<protocol::Batch>(protocol::Batch{batch->header, {}, batch->body}))}});
+  inject_message(
+      0, 5, BatchReply{{BatchPtr(std::make_shared<protocol::Batch>(protocol::Batch{batch->header, {}, batch->body}))}});
   advance(options.fetch_delay);
   EXPECT_EQ(nodes[5].accepted_blocks, std::vector{block});
 }

@@ -135,11 +135,11 @@ void LedgerService::acquire_blocks() {
     const Height target_height = get_target_height();
     // After a gap between blocks the next is large, and the gap is no sign that this validator is missing any of it.
     if (executed_block_->height >= std::max(target_height, queue_.get_tip()->height)) level_at_ = now;
-    const bool is_overdue =
-        std::min(wait_duration, now - level_at_) >= fetch_delay + 2 * network_delay_ || wait_duration >= snapshot_delay;
-    if (is_overdue || height + (is_known ? fetch_lag_blocks : 0) <= target_height) {
-      fetched_heights.push_back(value);
-    }
+    const bool is_overdue = std::min(wait_duration, now - level_at_) >= fetch_delay;
+    const bool is_needed = is_overdue || height + (is_known ? fetch_lag_blocks : 0) <= target_height;
+    // The lanes fetch only the missing batches, and without padding. On busy links the whole block would delay those.
+    const bool is_left_to_lanes = is_known && may_fetch && network_delay_ > 0us;
+    if ((is_needed && !is_left_to_lanes) || wait_duration >= snapshot_delay) fetched_heights.push_back(value);
   }
   Outbox outbox;
   block_fetcher_.request_blocks(std::move(fetched_heights), queue_.get_next_epoch(),
