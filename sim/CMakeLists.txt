@@ -50,11 +50,11 @@ set_property(SOURCE processor_time.cpp PROPERTY COMPILE_DEFINITIONS TUVALO_VERIF
 target_sources(sim_test PRIVATE checker_test.cpp dead_leaders_test.cpp path_misuse_test.cpp priority_test.cpp
                                 stalled_disk_test.cpp)
 gtest_discover_tests(sim_test DISCOVERY_MODE PRE_TEST TEST_PREFIX sim. PROPERTIES TIMEOUT 900)
-# K21 fails the two excluded tests on a few seeds (journal/bugs/t7-link-tests.md).
+# K21 fails the excluded test on a few seeds (journal/bugs/t7-link-tests.md).
 foreach(limit network network_with_guards)
   add_test(NAME sim.link_tests_on_a_second_seed.${limit}
            COMMAND sim_test --gtest_shuffle --gtest_random_seed=1
-                   --gtest_filter=*/${limit}-*.TwiceTheCapacity*:*.StallingHosts*)
+                   --gtest_filter=*/${limit}-*.StallingHosts*)
   set_tests_properties(sim.link_tests_on_a_second_seed.${limit} PROPERTIES TIMEOUT 900)
 endforeach()
 

@@ -75,4 +75,6 @@ With the default model the gap went from 687 to 138 ms.
 | Sending a late relay's batch again after 8, 25 or 45 ms | Gaps of 127, 136 and 147 in the default model. But a stalled relay forwards its copy too, and `StallingHostsAndRequotesAreAbsorbed` failed on 7, 6 and 3 seeds of ten, against 1 or 2. A batch is now sent again only if its relay is silent |
 | The same once two relays are late | 126; 4 seeds of ten |
 
+The first of these, and the late relay for carried batches only, were [kept later](failed-validators-at-the-peak.md).
+
 What remains in the model: a block whose witnesses died with their lane takes the whole certification timeout of 150 ms, and a validator that loses power and is no upcoming leader is suspected only after 150 ms.
