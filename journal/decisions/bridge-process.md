@@ -66,6 +66,6 @@ reverted with an underflow. The devnet now starts it at the saved block's time.
 
 ## Independent test
 
-An independent tester (a model) found or fixed B1 to B15 in [the bugs](../bugs/), of which B13 and B14 are open. It then ran 4 validators for 200 s with 52 deposits and 90 withdrawals, under an hourly limit of 300 USD, a blocked recipient,
+An independent tester (a model) found or fixed B1 to B16 in [the bugs](../bugs/), of which B13 and B14 are open. It then ran 4 validators for 200 s with 52 deposits and 90 withdrawals, under an hourly limit of 300 USD, a blocked recipient,
 33 reorganizations, 21 kills, pauses or wipes of processes, 9 damaged files and 9 outages of an RPC proxy that also lagged, and omitted, repeated and reordered logs. Every balance matched to the micro-USD, with 18 partial payments and no lock.
 Deposits of 2^52 micro-USD, deposits to unknown accounts and operators, three set changes during an outage of the EVM node, 3,000 random signature requests and peers that answer slowly or with garbage showed no defect.

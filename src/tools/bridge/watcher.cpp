@@ -26,9 +26,14 @@ constexpr size_t max_peer_page_bytes = size_t{1} << 20;
 constexpr size_t max_peer_retry_count = 50;
 constexpr Duration peer_retry_interval = 100ms;
 
+// A node that is silent for longer has an outage.
+uint64_t compute_max_delay_s(const ContractState& contract) {
+  return std::max(max_head_age_s, contract.summary.dispute_s / 4);
+}
+
 // A process whose EVM node has stalled would miss a forged checkpoint.
 Result<> check_head_age(const ContractState& contract, uint64_t now_s) {
-  const uint64_t max_age_s = std::max(max_head_age_s, contract.summary.dispute_s / 4);
+  const uint64_t max_age_s = compute_max_delay_s(contract);
   if (now_s <= contract.head.time_s + max_age_s) return {};
   return make_error("the EVM node's latest block is more than {} s old", max_age_s);
 }
@@ -119,8 +124,8 @@ Result<bool> Watcher::compare_chains(const ContractStatePtr& contract, bool is_c
     for (const auto& [validator, report] : view.reports)
       shared_.peer_urls.try_emplace(validator, report.url, "").first->second.second = report.url;
   }
-  // Only the executed state tells membership: a thief can forge the proof of an epoch that lacks this validator.
   const crypto::SigningKey* member_key = find_member_key(view);
+  const ValidatorState state = update_validator_state(*contract, view, member_key != nullptr);
   shared_.report_outcome("consensus_key", member_key != nullptr
                                               ? Result<>()
                                               : make_error("the chain's newest set has none of this process's keys"));
@@ -134,9 +139,6 @@ Result<bool> Watcher::compare_chains(const ContractStatePtr& contract, bool is_c
   observations.conflicting_deposit_id.reset();
   if (last_conflict_index_ >= contract->history.earlier_generations_deposit_count)
     observations.conflicting_deposit_id = contract->history.deposits.at(*last_conflict_index_).id;
-  const ValidatorState state = member_key == nullptr ? ValidatorState::outside_set
-                               : view.is_current     ? ValidatorState::current
-                                                     : ValidatorState::catching_up;
   const auto alarm = detector_.find_alarm(observations, state, is_contract_current, steady_clock::now());
   if (std::exchange(observations.alarm, alarm) != alarm && alarm) spdlog::error("locking the contract: {}", *alarm);
   if (state == ValidatorState::current) prepare_report(*contract, view, *member_key);
@@ -158,6 +160,17 @@ Result<BridgeView> Watcher::fetch_view(std::span<const protocol::Deposit> deposi
     statuses.insert(statuses.end(), later.deposit_statuses.begin(), later.deposit_statuses.end());
   }
   return view;
+}
+
+// A thief can forge the proof of an epoch that lacks this validator, so the executed state tells membership. But a
+// validator that was jailed during an outage never executes its removal, and has only that proof.
+ValidatorState Watcher::update_validator_state(const ContractState& contract, const BridgeView& view, bool is_member) {
+  const TimePoint now = steady_clock::now();
+  const std::chrono::seconds min_outage(compute_max_delay_s(contract));
+  has_outage_ = !view.is_current && (has_outage_ || now - last_answer_time_ > min_outage);
+  last_answer_time_ = now;
+  if (!is_member || (has_outage_ && !view.validator_index)) return ValidatorState::outside_set;
+  return view.is_current ? ValidatorState::current : ValidatorState::catching_up;
 }
 
 const crypto::SigningKey* Watcher::find_member_key(const BridgeView& view) const {

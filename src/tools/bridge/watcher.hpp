@@ -27,11 +27,16 @@ class Watcher {
   Result<> attest_deposits(const ContractState& contract, size_t first_index, const execution::BridgeView& view);
   // Returns null if the view's newest set has none of this process's keys.
   const crypto::SigningKey* find_member_key(const execution::BridgeView& view) const;
+  // Call it for each `view`. `is_member` tells whether its newest set has one of this process's keys.
+  ValidatorState update_validator_state(const ContractState& contract, const execution::BridgeView& view,
+                                        bool is_member);
   void prepare_report(const ContractState& contract, const execution::BridgeView& view, const crypto::SigningKey& key);
 
   SharedState& shared_;
   ValidatorClient validator_;
   AlarmDetector detector_;
+  TimePoint last_answer_time_;
+  bool has_outage_ = true;  // since the validator was last current. The time before this process started counts as one.
   uint64_t scan_number_ = 0;
   // Indexes into the contract's deposits.
   size_t credited_count_ = 0;  // All earlier deposits are final and credited.

@@ -194,6 +194,7 @@ TEST_F(WatcherTest, ADepositCreditedWithOtherContentsLocksUntilTheNextRecovery) 
 
 TEST_F(WatcherTest, AMemberThatIsNotCurrentStillLocks) {
   view.is_current = false;
+  view.validator_index = 0;
   contract.summary.dispute_s = 0;
   contract.history.checkpoints = {{5, {7}}};
   EXPECT_FALSE(poll());
@@ -201,6 +202,21 @@ TEST_F(WatcherTest, AMemberThatIsNotCurrentStillLocks) {
   view.sets[Epoch(2)] = {{process.shared.consensus_keys[0].get_public_key()}};
   EXPECT_FALSE(poll());
   EXPECT_TRUE(process.shared.sign_statement({StatementKind::lock}));
+}
+
+TEST_F(WatcherTest, AProofOfItsRemovalCountsOnlyAfterAnOutage) {
+  view.sets[Epoch(2)] = {{process.shared.consensus_keys[0].get_public_key()}};
+  view.is_current = false;
+  contract.summary.dispute_s = 0;
+  contract.history.checkpoints = {{5, {7}}};
+  EXPECT_FALSE(poll());
+  EXPECT_FALSE(observations.alarm);
+
+  view.is_current = true;
+  EXPECT_TRUE(poll());
+  view.is_current = false;
+  EXPECT_FALSE(poll());
+  EXPECT_TRUE(observations.alarm);
 }
 
 TEST_F(WatcherTest, AnotherChainsContractIsRefused) {
