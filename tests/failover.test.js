@@ -13,8 +13,8 @@ const refusalPattern = /connected to another process with this consensus key/;
 const readJson = async (url) => (await fetch(url)).json();
 const isVoting = async (url) => (await readJson(`${url}/v1/status`)).is_voting;
 
-async function startDevnet(context) {
-  const devnet = await Devnet.start("--traders", 2, "--markets", 1, "--observers", 0, "--proof-profile", "none");
+async function startDevnet(context, ...options) {
+  const devnet = await Devnet.start("--traders", 2, "--markets", 1, "--observers", 0, "--proof-profile", "none", ...options);
   context.after(async () => {
     await devnet.stopStandby?.();
     await devnet.stop();
@@ -85,4 +85,58 @@ test("a standby takes over from a silent host, whose process stops when it retur
   // With another validator down, every quorum needs the standby.
   await devnet.runCommand("down", "--validator", 2);
   await assertNobodyIsSlashed(validators[0]);
+});
+
+/** Calls `action` while the processes of `validators` are stopped by SIGSTOP. */
+async function runWhilePaused(validators, action) {
+  for (const { pid } of validators) process.kill(pid, "SIGSTOP");
+  try {
+    return await action();
+  } finally {
+    for (const { pid } of validators) process.kill(pid, "SIGCONT");
+  }
+}
+
+async function startVotingStandby(devnet, validator) {
+  const standby = await startStandby(devnet, validator, false);
+  await waitUntil("the standby votes", () => isVoting(standby.url));
+  return standby;
+}
+
+test("a replaced process stops even if the standby has stopped before it returns", async (context) => {
+  const { devnet, validators } = await startDevnet(context);
+  const [witness, replaced] = validators;
+  await runWhilePaused([replaced], async () => {
+    await startVotingStandby(devnet, replaced);
+    await devnet.stopStandby();
+  });
+  await waitUntil("the old process has logged the refusal", async () =>
+    refusalPattern.test(await readFile(replaced.log_file, "utf8")),
+  );
+  await waitUntil("it votes after a restart", async () => {
+    await devnet.runCommand("start");
+    return isVoting(replaced.http_url);
+  });
+  await devnet.runCommand("down", "--validator", 2);
+  await assertNobodyIsSlashed(witness);
+});
+
+// To each side of the split, the other side is paused.
+test("known issue A5: only one process signs if a split leaves the old one with a quarter of stake", async (context) => {
+  const { devnet, validators } = await startDevnet(context, "--stakes", "3,1,3,1");
+  const [first, old, second, neighbor] = validators;
+  const majority = [first, second];
+  const standby = await runWhilePaused([old, neighbor], async () => {
+    const started = await startVotingStandby(devnet, old);
+    for (const { pid } of majority) process.kill(pid, "SIGSTOP");
+    return started;
+  });
+  const votingStates = await runWhilePaused(majority, async () => {
+    await waitUntil("the old process has been cut off for 5 s", async () => {
+      const status = await readJson(`${old.http_url}/v1/status`);
+      return !status.is_voting || status.age_ms > 5000;
+    });
+    return [await isVoting(old.http_url), await isVoting(standby.url)];
+  });
+  assert.throws(() => assert.notDeepEqual(votingStates, [true, true]), { actual: [true, true] });
 });

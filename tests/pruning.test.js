@@ -133,6 +133,18 @@ test("a withdrawal at a pruned height is proven by the rebuilt observer", async 
   assert.ok(report.includes(withdrawal.id));
 });
 
+test("an observer refuses segment requests beyond its queue, and still answers other reads", async () => {
+  const url = nodes.observers[0].http_url;
+  const readStatusCode = async (path) => {
+    const response = await fetch(url + path);
+    await response.body.cancel();
+    return response.status;
+  };
+  const requests = Array.from({ length: 150 }, () => readStatusCode("/v1/archive/000000/000000001024.segment"));
+  assert.equal(await readStatusCode("/v1/blocks/1"), 200);
+  assert.deepEqual(new Set(await Promise.all(requests)), new Set([200, 503]));
+});
+
 test("a copy of the files is a backup, which verify checks and copy repairs", async () => {
   const backup = join(devnet.scratchDirectory, "backup");
   await cp(getPath("archive"), backup, { recursive: true, filter: (path) => !path.endsWith(".tmp") });

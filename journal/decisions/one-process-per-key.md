@@ -19,6 +19,8 @@ A refused process exits once more than a third of stake refuses it, so faulty pe
 
 `tests/failover.test.js` starts a second process with an empty disk and with a copied safety record, and lets a paused process return after a takeover. Nobody is slashed.
 
+A replaced process was at first accepted again once its successor had gone, which got it [slashed](../bugs/a1-replaced-process-signs-again.md).
+
 ## What remains
 
 - If a split network leaves the old process with under a third of stake and the new one with the rest, both sign. Closing that needs peers to pass on a signed statement that the old process was superseded.

@@ -21,6 +21,9 @@ using api::HttpResult;
 using protocol::Height;
 
 constexpr size_t probe_thread_count = 8;
+constexpr size_t segment_thread_count = 2;
+// Every validator may ask for a new group at the same time.
+constexpr size_t max_pending_segment_count = 64;
 constexpr Duration early_retry_interval = 1s;
 constexpr std::string_view archive_path_prefix = "/v1/archive/";
 
@@ -94,6 +97,7 @@ Observer::Observer(ObserverConfig config, net::Runtime& runtime, std::function<v
       clock_(runtime.get_clock()),
       started_at_(clock_.get_now()),
       loop_(runtime.create_loop("follower", net::Priority::normal)),
+      segment_pool_(runtime.create_pool("segments", segment_thread_count, net::Priority::normal)),
       on_failure_(std::move(on_failure)) {}
 
 Result<std::unique_ptr<Observer>> Observer::start(ObserverConfig config, net::Runtime& runtime,
@@ -172,8 +176,21 @@ void Observer::poll_upstream() {
   loop_.post_after(*delay, [this] { poll_upstream(); });
 }
 
+// Building a segment takes as long as hundreds of other requests, so those do not wait behind it.
+void Observer::queue_segment_request(net::HttpRequest request, std::shared_ptr<net::HttpResponder> responder) {
+  if (++pending_segment_count_ > max_pending_segment_count) {
+    --pending_segment_count_;
+    return responder->reply(public_api_->make_error_response(503, "too many segment requests are waiting; retry later"));
+  }
+  segment_pool_.post([this, request = std::move(request), responder = std::move(responder)] {
+    responder->reply(public_api_->answer_request(request));
+    --pending_segment_count_;
+  });
+}
+
 // Health checks do not wait behind other requests.
 void Observer::handle_request(net::HttpRequest request, std::shared_ptr<net::HttpResponder> responder) {
+  if (request.path.starts_with(archive_path_prefix)) return queue_segment_request(std::move(request), std::move(responder));
   const bool is_status = request.path == "/v1/status" || request.path == "/v1/health";
   auto file = pages::find_explorer_file(request.path);
   if (!is_status && !file && request.path != "/metrics")

@@ -33,6 +33,7 @@ class Observer {
   void repair_archive(net::Loop& loop);
   void extend_indexes(net::Loop& loop);
   void handle_request(net::HttpRequest request, std::shared_ptr<net::HttpResponder> responder);
+  void queue_segment_request(net::HttpRequest request, std::shared_ptr<net::HttpResponder> responder);
   api::ChainTip get_tip() const;
   net::HttpResponse get_status(bool is_health_check) const;
   net::HttpResponse get_metrics() const;
@@ -41,6 +42,8 @@ class Observer {
   const Clock& clock_;
   const Instant started_at_;
   net::Loop& loop_;
+  WorkerPool& segment_pool_;
+  std::atomic<size_t> pending_segment_count_ = 0;
   std::function<void(Error)> on_failure_;
   std::once_flag failure_flag_;
   std::unique_ptr<Archive> archive_;

@@ -20,17 +20,20 @@ Result<> check_end(const ArchiveCursor& cursor, SegmentArchive& archive) {
 }  // namespace
 
 StorageResult<Segment> ArchiveCursor::read_next(SegmentArchive& archive, WorkerPool& pool) {
-  Segment segment = TUVALO_TRY(archive.read_segment(committee_->get_chain_id(), last_height_ + 1));
-  const Result<protocol::CommitteePtr> committee = verify_segment(segment, committee_, pool);
-  if (!committee) {
+  Segment segment = TUVALO_TRY(archive.read_segment(chain_id_, last_height_ + 1));
+  const protocol::Epoch epoch = segment.get_first_header().epoch;
+  const auto trusted = committees_.find(std::max(epoch, protocol::Epoch(1)) - 1);
+  Result<Committees> committees = trusted != committees_.end() ? verify_segment(segment, trusted->second, pool)
+      : make_error("it starts in epoch {}, which does not follow the previous segment's", epoch);
+  if (!committees) {
     return make_storage_error(ErrorKind::damaged, "{}/{} is invalid: {}", archive.get_name(),
-                              format_segment_path(last_height_ + 1), committee.error().message);
+                              format_segment_path(last_height_ + 1), committees.error().message);
   }
   if (segment.get_first_header().previous_root != last_root_) {
     return make_storage_error(ErrorKind::fatal, "{} holds a FORK: its certified height {} does not extend height {}",
                               archive.get_name(), last_height_ + 1, last_height_);
   }
-  committee_ = *committee;
+  committees_ = std::move(*committees);
   last_root_ = segment.get_last_header().hash;
   last_height_ = segment.get_last_header().height;
   return segment;

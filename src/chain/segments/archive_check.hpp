@@ -8,8 +8,8 @@ namespace tuvalo::segments {
 // Reads an archive's segments in order from the genesis, and checks that each extends the one before.
 class ArchiveCursor {
  public:
-  explicit ArchiveCursor(protocol::CommitteePtr genesis_committee)
-      : committee_(std::move(genesis_committee)), last_root_(committee_->get_chain_id()) {}
+  explicit ArchiveCursor(const protocol::CommitteePtr& genesis_committee)
+      : chain_id_(genesis_committee->get_chain_id()), committees_{{protocol::Epoch(0), genesis_committee}}, last_root_(chain_id_) {}
 
   // Advances only on success, so another archive can be tried.
   [[nodiscard]] StorageResult<Segment> read_next(SegmentArchive& archive, WorkerPool& pool);
@@ -18,7 +18,8 @@ class ArchiveCursor {
   const protocol::Hash& get_last_root() const { return last_root_; }
 
  private:
-  protocol::CommitteePtr committee_;
+  protocol::ChainId chain_id_;
+  Committees committees_;  // those that verified the last segment
   protocol::Hash last_root_;
   protocol::Height last_height_;
 };

@@ -14,6 +14,7 @@ void bind_archives(launch::TomlSchema& schema, std::vector<ArchiveLocation>& loc
     table.bind("directory", location.directory);
     table.bind("url", location.url);
     table.bind("is_public", location.is_public);
+    table.bind("first_height", location.first_height.value);
   });
 }
 

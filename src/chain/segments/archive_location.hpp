@@ -2,6 +2,7 @@
 #pragma once
 
 #include "launch/toml_schema.hpp"
+#include "protocol/types.hpp"
 
 namespace tuvalo::segments {
 
@@ -10,6 +11,8 @@ struct ArchiveLocation {
   launch::Path directory{};
   std::string url{};
   bool is_public = true;  // whether a reply to a request for pruned history names `url`
+  // The archive may lack the groups below this height's that a validator has pruned already.
+  protocol::Height first_height{1};
 
   // A URL if `text` starts with "http://" or "https://", and otherwise a directory.
   static ArchiveLocation from_text(const std::string& text);

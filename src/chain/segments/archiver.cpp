@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <ranges>
+#include <set>
 
 namespace tuvalo::segments {
 namespace {
@@ -65,15 +66,25 @@ bool Archiver::run_step(Height tip) {
   return has_advanced;
 }
 
-// Groups are written in order, so that a directory with one group also has the lower ones.
+// Groups are written in order, so that a directory with one group also has the lower ones. If files have
+// disappeared, the upload starts again from the lowest stored group.
 StorageResult<bool> Archiver::upload_groups(Target& target, uint64_t end_group) {
   target.upload_group = std::max(target.upload_group, target.kept_group);
   if (!target.archive.is_directory() || target.upload_group >= end_group) return false;
   for (uint64_t count = 0; count < max_skipped_group_count && target.upload_group < end_group; ++count) {
     const bool has_files = has_group_files(target.archive, target.upload_group);
-    if (!has_files) TUVALO_TRY(verify_group(target.archive, target.upload_group, true));
+    if (has_files) {
+      ++target.upload_group;
+      continue;
+    }
+    if (target.upload_group > target.kept_group && !has_group_files(target.archive, target.upload_group - 1)) {
+      target.upload_group = target.kept_group;
+      break;
+    }
+    TUVALO_TRY(check_lower_groups(target.archive, target.upload_group));
+    TUVALO_TRY(verify_group(target.archive, target.upload_group, true));
     ++target.upload_group;
-    if (!has_files) break;
+    break;
   }
   return true;
 }
@@ -95,9 +106,24 @@ StorageResult<bool> Archiver::verify_expired_group(Target& target, uint64_t end_
   // Nothing is deleted where nothing is stored, as on a new disk, so the last of such groups stands for all.
   const uint64_t next_group =
       std::clamp(find_stored_group(store_, target.kept_group), target.kept_group + 1, end_group);
+  TUVALO_TRY(check_lower_groups(target.archive, next_group - 1));
   TUVALO_TRY(verify_group(target.archive, next_group - 1, next_group == target.kept_group + 1));
   target.kept_group = next_group;
   return true;
+}
+
+StorageResult<> Archiver::check_lower_groups(SegmentArchive& archive, uint64_t group) const {
+  if (group <= archive.get_first_group()) return {};
+  for (const uint64_t lower_group : std::set{archive.get_first_group(), group - 1}) {
+    const auto segment = archive.read_segment(genesis_committee_->get_chain_id(), get_first_height(lower_group));
+    if (segment) continue;
+    if (segment.error().kind == ErrorKind::fatal) return tl::unexpected(segment.error());
+    return make_storage_error(ErrorKind::fatal,
+                              "it lacks older history ({}); mount it, fill it with `tuvalo archive copy`, or set its "
+                              "first_height to {} if it need not hold lower heights",
+                              segment.error().message, get_first_height(group));
+  }
+  return {};
 }
 
 bool Archiver::has_group_files(SegmentArchive& archive, uint64_t group) const {

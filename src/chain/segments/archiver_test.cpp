@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
+#include "api/range_endpoints.hpp"
 #include "segments/archive_check.hpp"
 #include "segments/segments_testing.hpp"
 
@@ -109,6 +111,60 @@ TEST_F(ArchiverTest, LeavesAnAbsentDirectoryAndAnotherChainsArchiveAlone) {
   EXPECT_GT(progress.error_count, 0);
   EXPECT_THAT(disk_.get_paths(), testing::ElementsAre(get_path("/first", 1)));
   EXPECT_EQ(require_value(disk_.read_file(get_path("/first", 1))), file);
+}
+
+// An empty directory is what a mount point is while its disk is not mounted.
+TEST_F(ArchiverTest, PrunesNothingIntoAnArchiveThatLacksThePrunedHeights) {
+  archive_and_prune(chain_, disk_, "/first", 3000);
+  const std::vector paths = disk_.get_paths();
+  const ArchiverProgress progress = run({open_directory("/second")});
+  EXPECT_EQ(progress.first_kept_height, Height(1024));
+  EXPECT_GT(progress.error_count, 0);
+  EXPECT_EQ(disk_.get_paths(), paths);
+
+  EXPECT_EQ(run({{disk_, {.directory = "/second", .first_height = Height(1024)}}}).first_kept_height, Height(3072));
+  EXPECT_EQ(run({open_server("/second")}).first_kept_height, Height(1024));
+  EXPECT_EQ(run({open_server("/first")}).first_kept_height, Height(3072));
+}
+
+TEST_F(ArchiverTest, UploadsAgainWhatADirectoryHasLostWithinTheRetention) {
+  Archiver archiver(get_genesis_committee(chain_), *chain_.results, {open_directory("/first")}, 100'000);
+  run_archiver(archiver, Height(2200));
+  for (const uint64_t height : {1, 1024}) require_value(disk_.remove_file(get_path("/first", height)));
+  run_archiver(archiver, Height(4200));
+  EXPECT_EQ(verify(open_directory("/first")), "4095");
+}
+
+// A new observer takes the proof of a segment's first epoch from that segment, and refuses it without a valid one.
+TEST_F(ArchiverTest, VerifyChecksTheProofOfASegmentsFirstEpoch) {
+  run({open_directory("/first")});
+  SegmentArchive archive = open_directory("/first");
+  Segment segment = require_value(archive.read_segment(chain_.chain_id, Height(1024)));
+  segment.epoch_proofs.front().certificate.signatures.clear();
+  require_value(archive.write_segment(segment));
+  EXPECT_THAT(verify(open_directory("/first")), HasSubstr("000000001024.segment is invalid"));
+  segment.epoch_proofs.erase(segment.epoch_proofs.begin());
+  require_value(archive.write_segment(segment));
+  EXPECT_THAT(verify(open_directory("/first")), HasSubstr("000000001024.segment is invalid"));
+}
+
+TEST_F(ArchiverTest, PrunesPastAHeightThatNoNodeHolds) {
+  storage::MemoryFileSystem new_disk;
+  const auto store = require_value(storage::ResultStore::open(new_disk, {"/results"}));
+  const storage::ResultStore& source = *chain_.results;
+  for (protocol::Epoch epoch(1); epoch <= chain_.committee->get_epoch(); ++epoch)
+    require_value(store->put_epoch_proof(require_value(source.get_epoch_proof(epoch))));
+  for (Height height(1); height <= chain_.get_height(); ++height) {
+    if (height == Height(1500)) continue;
+    const api::PublishedResult result = require_value(api::read_published_result(source, height));
+    require_value(store->put_block(require_value(source.get_block(height))));
+    require_value(store->put_certificate(result.certificate));
+    require_value(store->put_outputs(height, encode(result.public_result), result.outputs));
+  }
+  Archiver archiver(get_genesis_committee(chain_), *store, {open_directory("/first")}, retention_blocks);
+  const Height first_kept_height = run_archiver(archiver, Height(4200)).first_kept_height;
+  ASSERT_GE(first_kept_height, Height(1024));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(first_kept_height, Height(3072)) << "A6: pruning stops at the gap", "A6: ");
 }
 
 TEST_F(ArchiverTest, AnEmptyDiskSkipsOnlyWhatTheArchiveReaches) {

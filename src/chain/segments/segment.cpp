@@ -160,13 +160,12 @@ StorageResult<Segment> decode_segment(ByteView bytes, const std::string& name) {
   return std::move(*segment);
 }
 
-Result<protocol::CommitteePtr> verify_segment(const Segment& segment, protocol::CommitteePtr committee,
+Result<Committees> verify_segment(const Segment& segment, protocol::CommitteePtr committee,
                                               WorkerPool& pool) {
   TUVALO_TRY(check_links(segment));
-  std::map<Epoch, protocol::CommitteePtr> committees{{committee->get_epoch(), committee}};
+  Committees committees{{committee->get_epoch(), committee}};
   protocol::SignatureChecker proof_checker;
   for (const protocol::EpochProof& proof : segment.epoch_proofs) {
-    if (&proof == &segment.epoch_proofs.front() && proof.info.epoch == committee->get_epoch()) continue;
     committee = TUVALO_TRY(protocol::verify_epoch_proof(*committee, proof, proof_checker));
     committees.emplace(committee->get_epoch(), committee);
   }
@@ -190,13 +189,12 @@ Result<protocol::CommitteePtr> verify_segment(const Segment& segment, protocol::
     outcomes[task] = verify_range(rest.first(std::min(heights_per_task, rest.size())));
   });
   for (Result<>& outcome : outcomes) TUVALO_TRY(outcome);
-  return committees.at(segment.get_last_header().epoch);
+  return committees;
 }
 
 StorageResult<> verify_against_store(const Segment& segment, const storage::ResultStore& store,
                                      const protocol::CommitteePtr& genesis_committee, WorkerPool& pool) {
   const std::string path = format_segment_path(segment.get_first_header().height);
-  // Starting an epoch early also checks the segment's first epoch proof.
   Result<protocol::CommitteePtr> committee = genesis_committee;
   if (const Epoch epoch = segment.get_first_header().epoch; epoch > Epoch(1)) {
     const StorageResult<protocol::EpochProof> proof = store.get_epoch_proof(epoch - 1);
@@ -205,8 +203,8 @@ StorageResult<> verify_against_store(const Segment& segment, const storage::Resu
                                 epoch - 1);
     committee = protocol::Committee::create(genesis_committee->get_chain_id(), proof->info);
   }
-  if (committee) committee = verify_segment(segment, *committee, pool);
-  if (!committee) return make_storage_error(ErrorKind::damaged, "{} is invalid: {}", path, committee.error().message);
+  const Result<Committees> verified = committee.and_then([&](const auto& trusted) { return verify_segment(segment, trusted, pool); });
+  if (!verified) return make_storage_error(ErrorKind::damaged, "{} is invalid: {}", path, verified.error().message);
   // Each root commits to the lower ones, so the highest that is stored decides.
   for (const api::PublishedResult& result : std::views::reverse(segment.results)) {
     const auto stored = store.get_certificate(result.certificate.header.height);

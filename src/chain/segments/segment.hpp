@@ -54,9 +54,11 @@ Bytes encode_segment(Segment segment);
 // Accepts untrusted bytes. A later format version is ErrorKind::fatal. `name` is for error messages.
 [[nodiscard]] StorageResult<Segment> decode_segment(ByteView bytes, const std::string& name);
 
+using Committees = std::map<protocol::Epoch, protocol::CommitteePtr>;
+
 // Checks every hash, link and signature, and that the segment ends where it must. `committee` is trusted, and is of the
-// first height's epoch or of the one before. Returns the committee of the last height.
-[[nodiscard]] Result<protocol::CommitteePtr> verify_segment(const Segment& segment, protocol::CommitteePtr committee,
+// epoch before the first height's, or of epoch 0. Returns the committees from that one to the last height's.
+[[nodiscard]] Result<Committees> verify_segment(const Segment& segment, protocol::CommitteePtr committee,
                                                             WorkerPool& pool);
 // The same from the epoch proofs in `store`. An invalid segment is ErrorKind::damaged. One of an epoch that `store`
 // cannot reach, or of another branch, is ErrorKind::fatal.

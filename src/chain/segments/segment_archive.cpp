@@ -21,7 +21,8 @@ std::string remove_trailing_slashes(std::string text) {
 }  // namespace
 
 SegmentArchive::SegmentArchive(storage::FileSystem& file_system, const ArchiveLocation& location)
-    : name_(remove_trailing_slashes(location.url.empty() ? location.directory.string() : location.url)) {
+    : name_(remove_trailing_slashes(location.url.empty() ? location.directory.string() : location.url)),
+      first_group_(get_group(location.first_height)) {
   if (location.url.empty()) {
     file_system_ = &file_system;
     return;

@@ -14,6 +14,8 @@ class SegmentArchive {
   SegmentArchive(std::string url, api::ApiClient::Transport transport);
 
   const std::string& get_name() const { return name_; }
+  // The group of ArchiveLocation::first_height.
+  uint64_t get_first_group() const { return first_group_; }
   bool is_directory() const { return file_system_ != nullptr; }
 
   // Decodes the segment that starts at `first_height`, and does not verify it. ErrorKind::damaged means that a valid
@@ -39,6 +41,7 @@ class SegmentArchive {
   StorageResult<Bytes> read_file(protocol::Height first_height);
 
   std::string name_;
+  uint64_t first_group_ = 0;
   storage::FileSystem* file_system_ = nullptr;
   api::ApiClient::Transport transport_;
 };

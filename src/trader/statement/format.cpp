@@ -109,12 +109,12 @@ Result<Format> parse_format(std::string_view text) {
 }
 
 Result<TimeRange> parse_time_range(const std::string& text) {
-  constexpr int64_t second_ms = 1000;
+  const int64_t time_length_ms = text.find('.') == std::string::npos ? 1000 : 1;
   constexpr int64_t day_ms = 86'400'000;
   for (const auto& [pattern, length_ms] : {std::pair{"%E4Y-%m-%d", day_ms},
-                                           {"%E4Y-%m-%d%ET%H:%M:%S", second_ms},
-                                           {"%E4Y-%m-%d %H:%M:%S", second_ms},
-                                           {"%E4Y-%m-%d%ET%H:%M:%S%Ez", second_ms}}) {
+                                           {"%E4Y-%m-%d%ET%H:%M:%E*S", time_length_ms},
+                                           {"%E4Y-%m-%d %H:%M:%E*S", time_length_ms},
+                                           {"%E4Y-%m-%d%ET%H:%M:%E*S%Ez", time_length_ms}}) {
     absl::Time time;
     if (!absl::ParseTime(pattern, text, &time, nullptr) || time == absl::InfiniteFuture()) continue;
     return TimeRange{absl::ToUnixMillis(time), absl::ToUnixMillis(time) + length_ms - 1};

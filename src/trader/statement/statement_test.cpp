@@ -399,6 +399,10 @@ TEST(Format, ADateRangeIncludesBothDaysAndRefusesAmbiguousDates) {
   for (const char* text : {"1970-01-02T01:00:00+01:00", "1970-01-02T00:00:00Z", "1970-01-02 00:00:00"}) {
     EXPECT_EQ(require_value(parse_time_range(text)).first_ms, 86'400'000) << text;
   }
+  for (const char* text : {"1970-01-02 00:00:00.314", "1970-01-02T00:00:00.314Z"}) {
+    const TimeRange range = require_value(parse_time_range(text));
+    EXPECT_EQ(std::pair(range.first_ms, range.last_ms), std::pair(86'400'314L, 86'400'314L)) << text;
+  }
   for (const char* text : {"01/02/2027", "27-01-02", "2027-02-30", "2027-01-02x", "infinite-future", ""}) {
     EXPECT_FALSE(parse_time_range(text)) << text;
   }

@@ -129,8 +129,11 @@ Result<ValidatorConfig> read_validator_config(const Path& path) {
   }
   if (const Result<> checked = segments::check_archives(config.archives); !checked)
     return make_error("{}: {}", path.string(), checked.error().message);
+  // An archive's own links are not resolved, because an unresponsive network file system would block the start.
+  std::error_code ignored_error;
+  const Path resolved_data_directory = weakly_canonical(config.data_directory, ignored_error);
   for (const segments::ArchiveLocation& archive : config.archives) {
-    if (!archive.directory.empty() && is_inside(archive.directory, config.data_directory))
+    if (!archive.directory.empty() && (is_inside(archive.directory, config.data_directory) || is_inside(archive.directory, resolved_data_directory)))
       return make_error("{}: the archive {} is inside data_directory", path.string(), archive.directory.string());
   }
   if (config.lanes.fetch_delay <= config.deferral_interval) {

@@ -73,6 +73,13 @@ TEST_F(ConfigFileTest, RefusesAnArchiveThatIsAmbiguousOrInTheDataDirectory) {
   EXPECT_THAT(find_error(""), HasSubstr("either directory or url"));
   EXPECT_THAT(find_error(R"(directory = "a", url = "http://a")"), HasSubstr("either directory or url"));
   EXPECT_THAT(find_error(R"(directory = "/var/lib/tuvalo/validator/archive")"), HasSubstr("inside data_directory"));
+
+  create_directory(root / "disk");
+  create_directory_symlink("disk", root / "link");
+  const Path path = write_example("validator.toml", false, {"data_directory=link", R"(archives=[{directory = "disk/archive"}])"});
+  const auto config = read_validator_config(path);
+  ASSERT_FALSE(config);
+  EXPECT_THAT(config.error().message, HasSubstr("inside data_directory"));
 }
 
 TEST_F(ConfigFileTest, ReadsTheVerifierExample) {

@@ -103,7 +103,9 @@ void ValidatorCore::create_transports() {
   std::optional<transport::ProcessId> process_id;
   if (const std::string location = environment_.read_data_location(); !location.empty()) {
     const crypto::Hash hash = crypto::compute_tagged_hash("tuvalo/process-id", to_bytes(location));
-    std::copy_n(hash.begin(), sizeof(transport::ProcessId), process_id.emplace().begin());
+    process_id.emplace();
+    std::copy_n(hash.begin(), process_id->location.size(), process_id->location.begin());
+    process_id->start_nonce = std::bit_cast<uint64_t>(environment_.random.generate_bytes<8>());
   }
   const auto on_refused = [this, guard = std::make_shared<DuplicateGuard>()](protocol::ValidatorIndex peer) {
     guard->on_refusal(clock_.get_now(), peer, *committee_, consensus_->get_consensus().is_voting())

@@ -31,8 +31,19 @@ constexpr size_t backoff_dial_count = 16;
 struct ProcessGreeting {
   std::optional<ProcessId> process_id;
   bool is_refusal = false;
-  TUVALO_FIELDS(process_id, is_refusal)
+  std::vector<uint64_t> replaced_nonces;  // refuses the receiver if its ProcessId::start_nonce is among them
+  TUVALO_FIELDS(process_id, is_refusal, replaced_nonces)
 };
+
+constexpr size_t max_replaced_process_count = 16;
+
+bool is_replaced(const std::optional<ProcessId>& process_id, const std::vector<uint64_t>& replaced_nonces) {
+  return process_id && std::ranges::count(replaced_nonces, process_id->start_nonce) > 0;
+}
+
+bool is_same_location(const std::optional<ProcessId>& first, const std::optional<ProcessId>& second) {
+  return first && second ? first->location == second->location : !first && !second;
+}
 
 ProcessGreeting read_process_greeting(ByteView frame) {
   Decoder decoder(frame.subspan(std::min(frame.size(), protocol::make_version_greeting().size())));
@@ -111,7 +122,7 @@ void PeerMesh::dial(Peer& peer) {
         if (!peer.is_member || peer.key != key || peer.connection) return;
         start_reading(peer, *dialled);
         set_connection(peer, *dialled);
-        peer.connection->send(make_greeting(false));
+        peer.connection->send(make_greeting(peer, false));
       });
 }
 
@@ -150,9 +161,9 @@ void PeerMesh::start_reading(Peer& peer, const net::ConnectionPtr& connection) {
                      }});
 }
 
-Bytes PeerMesh::make_greeting(bool is_refusal) const {
+Bytes PeerMesh::make_greeting(const Peer& peer, bool is_refusal) const {
   Bytes frame = protocol::make_version_greeting();
-  if (options_.process_id || is_refusal) Encoder(frame).write(ProcessGreeting{options_.process_id, is_refusal});
+  if (options_.process_id || is_refusal) Encoder(frame).write(ProcessGreeting{options_.process_id, is_refusal, peer.replaced_nonces});
   return frame;
 }
 
@@ -163,10 +174,20 @@ void PeerMesh::on_greeting(Peer& peer, ByteView frame) {
     return peer.connection->pause_reading();
   }
   const ProcessGreeting greeting = read_process_greeting(frame);
-  if (greeting.is_refusal) {
-    log_refusal(peer, "it is connected to another process with this node's consensus key");
+  if (greeting.is_refusal || is_replaced(options_.process_id, greeting.replaced_nonces)) {
+    log_refusal(peer, "it is or was connected to another process with this node's consensus key");
     set_connection(peer, nullptr);
     return options_.on_refused(peer.index);
+  }
+  if (is_replaced(greeting.process_id, peer.replaced_nonces)) {
+    log_refusal(peer, "another process has replaced this one, which must restart");
+    // That process closes the connection once it has read this node's greeting.
+    peer.refused = peer.connection;
+    return set_connection(peer, nullptr);
+  }
+  if (peer.process_id && !is_same_location(peer.process_id, greeting.process_id)) {
+    peer.replaced_nonces.push_back(peer.process_id->start_nonce);
+    if (peer.replaced_nonces.size() > max_replaced_process_count) peer.replaced_nonces.erase(peer.replaced_nonces.begin());
   }
   peer.process_id = greeting.process_id;
   peer.is_unconfirmed = false;
@@ -181,13 +202,13 @@ void PeerMesh::on_frame(Peer& peer, const net::Connection* connection, ByteView 
     // When both ends have just dialled, both keep the connection that the lower newest key made.
     const protocol::PublicKey peer_key = net::read_endorsement(*candidate->get_peer_certificate())->signers.front().key;
     if (peer.connection && peer.is_unconfirmed && options_.issuer->get_newest_key() < peer_key) return;
-    if (peer.connection && !peer.is_unconfirmed && read_process_greeting(frame).process_id != peer.process_id) {
+    if (peer.connection && !peer.is_unconfirmed && !is_same_location(read_process_greeting(frame).process_id, peer.process_id)) {
       log_refusal(peer, "a second process has its consensus key; the first stays connected");
       peer.refused = std::move(candidate);
-      return peer.refused->send(make_greeting(true));
+      return peer.refused->send(make_greeting(peer, true));
     }
     set_connection(peer, std::move(candidate));
-    peer.connection->send(make_greeting(false));
+    peer.connection->send(make_greeting(peer, false));
   }
   if (peer.connection.get() != connection) return;
   if (peer.is_unconfirmed) return on_greeting(peer, frame);

@@ -1,6 +1,7 @@
 // One mutually authenticated connection to each of a set of validators, kept alive and redialled. A peer is
 // whoever holds the consensus key that the set names for it. While its connection answers, another process with that
-// key is refused.
+// key is refused. A process that another has replaced is refused until it restarts, because it does not know what the
+// other has signed.
 //
 // Packets cost more than bytes, so a deferrable frame waits for the next urgent frame to the same peer, or for about
 // the deferral interval. Frames to one peer stay in order; those sent while it is disconnected are lost.
@@ -20,8 +21,12 @@ namespace tuvalo::transport {
 
 inline constexpr net::ConnectionLimits peer_connection_limits{protocol::max_peer_frame_bytes, size_t{96} << 20};
 
-// Differs between any two processes that can run at once. A restart on the same data directory may keep it.
-using ProcessId = FixedBytes<16>;
+struct ProcessId {
+  // Differs between any two processes that can run at once. A restart on the same data directory may keep it.
+  FixedBytes<16> location{};
+  uint64_t start_nonce = 0;  // random at each start
+  TUVALO_FIELDS(location, start_nonce)
+};
 
 struct MeshOptions {
   net::Address listen_address;
@@ -38,7 +43,7 @@ struct MeshOptions {
   std::function<void(protocol::ValidatorIndex peer)> on_later_epoch_suspected = [](protocol::ValidatorIndex) {};
   // Peers take all processes of a validator that state none for the same one.
   std::optional<ProcessId> process_id{};
-  // Called on the mesh's loop when `peer` refuses this process, because it is connected to another of this validator.
+  // Called on the mesh's loop when `peer` refuses this process, because it is or was connected to another of this validator.
   std::function<void(protocol::ValidatorIndex peer)> on_refused = [](protocol::ValidatorIndex) {};
 };
 
@@ -99,6 +104,7 @@ class PeerMesh {
     net::ConnectionPtr candidate;         // accepted, but its dialler has not yet chosen it
     net::ConnectionPtr refused;           // of another process, and open until that has read the refusal
     std::optional<ProcessId> process_id;  // from the greeting of `connection`
+    std::vector<uint64_t> replaced_nonces;  // of the latest processes that one in another location has replaced
     Backlog backlog;
     Instant dial_time = Instant::min();  // the latest start of a successful attempt
     Duration dial_duration{};            // of that attempt: two round trips
@@ -123,7 +129,7 @@ class PeerMesh {
   net::CertificateCheck make_server_check(const Peer& peer, std::shared_ptr<DialFindings> findings) const;
   void log_refusal(Peer& peer, std::string_view cause);
   void start_reading(Peer& peer, const net::ConnectionPtr& connection);
-  Bytes make_greeting(bool is_refusal) const;
+  Bytes make_greeting(const Peer& peer, bool is_refusal) const;
   void on_greeting(Peer& peer, ByteView frame);
   void on_frame(Peer& peer, const net::Connection* connection, ByteView frame);
   void set_connection(Peer& peer, net::ConnectionPtr connection);

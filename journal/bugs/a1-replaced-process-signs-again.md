@@ -1,0 +1,20 @@
+# A1: a replaced process signed again once its standby had stopped
+
+**Found by** an independent tester (a model), on a devnet.
+
+**How it showed.** A validator's process was paused, and a standby took over. Two other validators and the standby were then killed, and the old process was resumed, as in a failback to a suspended
+virtual machine. It went on voting in all 8 runs. In one it signed a statement that conflicted with the standby's, and the validator was slashed. With only one other validator down, 6 runs had no slashing.
+
+**Cause.** Peers refused a second process only while the first was connected. The old process had not restarted, so the restart rule did not run, and it knew nothing of what the standby had signed.
+
+**Fix.** A process id now has a nonce that is random at each start. A peer remembers the nonces of the last 16 processes that one in another location replaced, and refuses those. It lists them in its greeting, so the old
+process learns of the refusal whichever end dials. It exits as before, and a restart runs the restart rule.
+
+| Other option | Why not |
+|---|---|
+| Run the restart rule again after each loss of a quorum | It would also close [A5](a5-two-processes-sign-in-a-split.md), but it changes consensus in every halt. Not built |
+| Accept the old process, and only tell it | It would sign before a third of stake has told it |
+
+**Cost.** If a standby is started by mistake and one peer accepts it while its link to the old process is down, that peer refuses the old process until either restarts. Both log it.
+
+**Test.** `tests/failover.test.js`, "a replaced process stops even if the standby has stopped before it returns".
