@@ -1,5 +1,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
+#include <sys/stat.h>
+
+#include <fstream>
 
 #include "api/range_endpoints.hpp"
 #include "segments/archive_check.hpp"
@@ -133,6 +136,20 @@ TEST_F(ArchiverTest, UploadsAgainWhatADirectoryHasLostWithinTheRetention) {
   for (const uint64_t height : {1, 1024}) require_value(disk_.remove_file(get_path("/first", height)));
   run_archiver(archiver, Height(4200));
   EXPECT_EQ(verify(open_directory("/first")), "4095");
+}
+
+// Opening a FIFO blocks as a call to an unreachable network file system does.
+TEST_F(ArchiverTest, AnUnresponsiveDirectoryIsAnErrorAndBlocksNoOtherArchive) {
+  const storage::TemporaryDirectory directory;
+  const storage::Path path = get_path(directory.get_path(), 1);
+  create_directory(path.parent_path());
+  ASSERT_EQ(mkfifo(path.c_str(), 0600), 0);
+  const ArchiverProgress progress =
+      run({{storage::get_posix_file_system(), {directory.get_path()}, 100ms}, open_directory("/first")});
+  EXPECT_GT(progress.error_count, 0);
+  EXPECT_EQ(progress.first_kept_height, Height(1));
+  EXPECT_EQ(verify(open_directory("/first")), "4095");
+  const std::fstream unblocking_writer(path);
 }
 
 // A new observer takes the proof of a segment's first epoch from that segment, and refuses it without a valid one.

@@ -1,5 +1,7 @@
 #include "segments/segment_archive.hpp"
 
+#include <thread>
+
 #include "crypto/random.hpp"
 #include "storage/format.hpp"
 
@@ -11,24 +13,65 @@ using storage::ErrorKind;
 using storage::OpenMode;
 using storage::Path;
 
-constexpr Duration request_timeout = 20s;
-
 std::string remove_trailing_slashes(std::string text) {
   while (text.size() > 1 && text.ends_with('/')) text.pop_back();
   return text;
 }
 
+StorageResult<Bytes> read_segment_file(storage::FileSystem& file_system, const std::string& path) {
+    const storage::FilePtr file = TUVALO_TRY(file_system.open_file(path, OpenMode::read_only));
+    const uint64_t size = TUVALO_TRY(file->get_size());
+    if (size > max_segment_bytes)
+      return make_storage_error(ErrorKind::damaged, "{} is damaged: it exceeds {} bytes", path, max_segment_bytes);
+    Bytes bytes(size);
+    TUVALO_TRY(file->read(0, bytes));
+    return bytes;
+}
+
+StorageResult<> write_segment_file(storage::FileSystem& file_system, const Path& path, ByteView bytes) {
+  const Path directory = path.parent_path();
+  TUVALO_TRY(file_system.sync_directory(directory.parent_path()));
+  TUVALO_TRY(file_system.create_directory(directory));
+  file_system.make_public(directory);
+  // With a shared name, one writer could alter a file that another has already renamed.
+  const Path temporary_path = directory / (to_hex(crypto::get_system_random().generate_bytes<8>()) + ".tmp");
+  const auto write_and_rename = [&]() -> StorageResult<> {
+    const storage::FilePtr file = TUVALO_TRY(file_system.open_file(temporary_path, OpenMode::truncate));
+    TUVALO_TRY(file->write(0, bytes));
+    file_system.make_public(temporary_path);
+    TUVALO_TRY(file->sync());
+    return file_system.rename_file(temporary_path, path);
+  };
+  if (StorageResult<> written = write_and_rename(); !written) {
+    std::ignore = file_system.remove_file(temporary_path);
+    return written;
+  }
+  return file_system.sync_directory(directory);
+}
+
 }  // namespace
 
-SegmentArchive::SegmentArchive(storage::FileSystem& file_system, const ArchiveLocation& location)
+template <class Value>
+StorageResult<Value> SegmentArchive::access_directory(std::function<StorageResult<Value>(storage::FileSystem&)> access) {
+  if (!last_access_.valid() || last_access_.wait_for(0s) == std::future_status::ready) {
+    const auto result = std::make_shared<std::optional<StorageResult<Value>>>();
+    std::packaged_task<void()> task([result, access = std::move(access), file_system = file_system_] { *result = access(*file_system); });
+    last_access_ = task.get_future();
+    std::thread(std::move(task)).detach();
+    if (last_access_.wait_for(timeout_) == std::future_status::ready) return std::move(**result);
+  }
+  return make_storage_error(ErrorKind::fatal, "{} has not answered within {} ms", name_, timeout_ / 1ms);
+}
+
+SegmentArchive::SegmentArchive(storage::FileSystem& file_system, const ArchiveLocation& location, Duration timeout)
     : name_(remove_trailing_slashes(location.url.empty() ? location.directory.string() : location.url)),
-      first_group_(get_group(location.first_height)) {
+      first_group_(get_group(location.first_height)), timeout_(timeout) {
   if (location.url.empty()) {
     file_system_ = &file_system;
     return;
   }
   const auto client =
-      std::make_shared<net::HttpClient>(name_, net::HttpClientOptions{request_timeout, max_segment_bytes});
+      std::make_shared<net::HttpClient>(name_, net::HttpClientOptions{timeout, max_segment_bytes});
   transport_ = [client](std::string_view method, std::string_view target, std::string_view body) {
     return client->send_request(method, target, body);
   };
@@ -43,15 +86,7 @@ std::string SegmentArchive::get_path(Height first_height) const {
 
 StorageResult<Bytes> SegmentArchive::read_file(Height first_height) {
   const std::string path = get_path(first_height);
-  if (is_directory()) {
-    const storage::FilePtr file = TUVALO_TRY(file_system_->open_file(path, OpenMode::read_only));
-    const uint64_t size = TUVALO_TRY(file->get_size());
-    if (size > max_segment_bytes)
-      return make_storage_error(ErrorKind::damaged, "{} is damaged: it exceeds {} bytes", path, max_segment_bytes);
-    Bytes bytes(size);
-    TUVALO_TRY(file->read(0, bytes));
-    return bytes;
-  }
+  if (is_directory()) return access_directory<Bytes>([path](auto& file_system) { return read_segment_file(file_system, path); });
   const Result<net::HttpResponse> response = transport_("GET", "/" + format_segment_path(first_height), {});
   if (!response) return make_storage_error(ErrorKind::fatal, "cannot read {}: {}", path, response.error().message);
   if (response->status == 200) return Bytes(response->body.begin(), response->body.end());
@@ -96,40 +131,29 @@ std::optional<Height> SegmentArchive::find_later_segment(Height height) {
 
 StorageResult<> SegmentArchive::write_segment(Segment segment) {
   const Path path = get_path(segment.get_first_header().height);
-  const Path directory = path.parent_path();
-  TUVALO_TRY(file_system_->sync_directory(name_));
-  TUVALO_TRY(file_system_->create_directory(directory));
-  file_system_->make_public(directory);
-  // With a shared name, one writer could alter a file that another has already renamed.
-  const Path temporary_path = directory / (to_hex(crypto::get_system_random().generate_bytes<8>()) + ".tmp");
-  const auto write_and_rename = [&]() -> StorageResult<> {
-    const storage::FilePtr file = TUVALO_TRY(file_system_->open_file(temporary_path, OpenMode::truncate));
-    TUVALO_TRY(file->write(0, encode_segment(std::move(segment))));
-    file_system_->make_public(temporary_path);
-    TUVALO_TRY(file->sync());
-    return file_system_->rename_file(temporary_path, path);
-  };
-  if (StorageResult<> written = write_and_rename(); !written) {
-    std::ignore = file_system_->remove_file(temporary_path);
-    return written;
-  }
-  return file_system_->sync_directory(directory);
+  return access_directory<void>([path, bytes = encode_segment(std::move(segment))](auto& file_system) {
+    return write_segment_file(file_system, path, bytes);
+  });
 }
 
 StorageResult<> SegmentArchive::sync_segment(Height first_height) {
-  const Path path = get_path(first_height);
-  const storage::FilePtr file = TUVALO_TRY(file_system_->open_file(path, OpenMode::read_only));
-  TUVALO_TRY(file->sync());
-  file->drop_cache(max_segment_bytes);
-  TUVALO_TRY(file_system_->sync_directory(path.parent_path()));
-  return file_system_->sync_directory(name_);
+  return access_directory<void>([path = Path(get_path(first_height))](storage::FileSystem& file_system) -> StorageResult<> {
+    const storage::FilePtr file = TUVALO_TRY(file_system.open_file(path, OpenMode::read_only));
+    TUVALO_TRY(file->sync());
+    file->drop_cache(max_segment_bytes);
+    TUVALO_TRY(file_system.sync_directory(path.parent_path()));
+    return file_system.sync_directory(path.parent_path().parent_path());
+  });
 }
 
 std::optional<SegmentHeader> SegmentArchive::read_header(Height first_height) {
-  const auto file = file_system_->open_file(get_path(first_height), OpenMode::read_only);
-  Bytes bytes = encode(SegmentHeader());
-  if (!file || !(*file)->read(storage::frame_header_size, bytes)) return std::nullopt;
-  return Decoder(bytes).read<SegmentHeader>();
+  const auto header = access_directory<SegmentHeader>([path = get_path(first_height)](storage::FileSystem& file_system) -> StorageResult<SegmentHeader> {
+    const storage::FilePtr file = TUVALO_TRY(file_system.open_file(path, OpenMode::read_only));
+    Bytes bytes = encode(SegmentHeader());
+    TUVALO_TRY(file->read(storage::frame_header_size, bytes));
+    return Decoder(bytes).read<SegmentHeader>();
+  });
+  return header ? std::optional(*header) : std::nullopt;
 }
 
 std::vector<SegmentArchive> open_archives(std::span<const ArchiveLocation> locations) {

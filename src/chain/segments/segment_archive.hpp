@@ -1,16 +1,18 @@
 // An archive is a tree of segment files, in a directory or behind any HTTP server. It is never trusted.
 #pragma once
 
+#include <future>
+
 #include "api/api_client.hpp"
 #include "segments/archive_location.hpp"
 #include "segments/segment.hpp"
 
 namespace tuvalo::segments {
 
-// Its functions block. Not thread-safe, but any number of processes may use one directory.
+// Its functions block, for at most `timeout` per file. Not thread-safe, but any number of processes may use one directory.
 class SegmentArchive {
  public:
-  SegmentArchive(storage::FileSystem& file_system, const ArchiveLocation& location);
+  SegmentArchive(storage::FileSystem& file_system, const ArchiveLocation& location, Duration timeout = 20s);
   SegmentArchive(std::string url, api::ApiClient::Transport transport);
 
   const std::string& get_name() const { return name_; }
@@ -39,11 +41,17 @@ class SegmentArchive {
  private:
   std::string get_path(protocol::Height first_height) const;
   StorageResult<Bytes> read_file(protocol::Height first_height);
+  // Calls `access` on another thread, because a call to a network file system may never return. It may outlive this
+  // object. After a timeout, later calls fail at once until it has returned.
+  template <class Value>
+  StorageResult<Value> access_directory(std::function<StorageResult<Value>(storage::FileSystem&)> access);
 
   std::string name_;
   uint64_t first_group_ = 0;
   storage::FileSystem* file_system_ = nullptr;
   api::ApiClient::Transport transport_;
+  Duration timeout_{};
+  std::shared_future<void> last_access_;
 };
 
 std::vector<SegmentArchive> open_archives(std::span<const ArchiveLocation> locations);
