@@ -17,4 +17,7 @@ process learns of the refusal whichever end dials. It exits as before, and a res
 
 **Cost.** If a standby is started by mistake and one peer accepts it while its link to the old process is down, that peer refuses the old process until either restarts. Both log it.
 
+**What remains.** Peers keep the nonces in memory. The runs above kill two of the three peers, so after the fix only 20% of stake refuses the old process there, and it goes on signing. None of 8 such runs was slashed, which
+proves little. That case belongs to A5. A run in which both processes were paused and resumed in turn ended with the old one's exit.
+
 **Test.** `tests/failover.test.js`, "a replaced process stops even if the standby has stopped before it returns".

@@ -2,7 +2,8 @@
 
 **Found by** the author of [the guard](../decisions/one-process-per-key.md), by reasoning. An independent tester (a model) reproduced it on a devnet. **Open.**
 
-**How it shows.** The old process stays connected to under a third of stake, and a standby starts among the rest. Both vote, and conflicting signatures get the validator slashed.
+**How it shows.** The old process stays connected to under a third of stake, and a standby starts among the rest. Both vote, and conflicting signatures get the validator slashed. A replaced process also signs again if its
+standby has stopped, and peers have restarted so that under a third of stake remembers the takeover.
 
 **Cause.** No refusal reaches the old process, and it signs without a quorum of connections.
 
