@@ -14,7 +14,17 @@ const readJson = async (url) => (await fetch(url)).json();
 const isVoting = async (url) => (await readJson(`${url}/v1/status`)).is_voting;
 
 async function startDevnet(context, ...options) {
-  const devnet = await Devnet.start("--traders", 2, "--markets", 1, "--observers", 0, "--proof-profile", "none", ...options);
+  const devnet = await Devnet.start(
+    "--traders",
+    2,
+    "--markets",
+    1,
+    "--observers",
+    0,
+    "--proof-profile",
+    "none",
+    ...options,
+  );
   context.after(async () => {
     await devnet.stopStandby?.();
     await devnet.stop();

@@ -180,7 +180,8 @@ void Observer::poll_upstream() {
 void Observer::queue_segment_request(net::HttpRequest request, std::shared_ptr<net::HttpResponder> responder) {
   if (++pending_segment_count_ > max_pending_segment_count) {
     --pending_segment_count_;
-    return responder->reply(public_api_->make_error_response(503, "too many segment requests are waiting; retry later"));
+    return responder->reply(
+        public_api_->make_error_response(503, "too many segment requests are waiting; retry later"));
   }
   segment_pool_.post([this, request = std::move(request), responder = std::move(responder)] {
     responder->reply(public_api_->answer_request(request));
@@ -190,7 +191,8 @@ void Observer::queue_segment_request(net::HttpRequest request, std::shared_ptr<n
 
 // Health checks do not wait behind other requests.
 void Observer::handle_request(net::HttpRequest request, std::shared_ptr<net::HttpResponder> responder) {
-  if (request.path.starts_with(archive_path_prefix)) return queue_segment_request(std::move(request), std::move(responder));
+  if (request.path.starts_with(archive_path_prefix))
+    return queue_segment_request(std::move(request), std::move(responder));
   const bool is_status = request.path == "/v1/status" || request.path == "/v1/health";
   auto file = pages::find_explorer_file(request.path);
   if (!is_status && !file && request.path != "/metrics")

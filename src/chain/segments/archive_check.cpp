@@ -23,8 +23,10 @@ StorageResult<Segment> ArchiveCursor::read_next(SegmentArchive& archive, WorkerP
   Segment segment = TUVALO_TRY(archive.read_segment(chain_id_, last_height_ + 1));
   const protocol::Epoch epoch = segment.get_first_header().epoch;
   const auto trusted = committees_.find(std::max(epoch, protocol::Epoch(1)) - 1);
-  Result<Committees> committees = trusted != committees_.end() ? verify_segment(segment, trusted->second, pool)
-      : make_error("it starts in epoch {}, which does not follow the previous segment's", epoch);
+  Result<Committees> committees =
+      trusted != committees_.end()
+          ? verify_segment(segment, trusted->second, pool)
+          : make_error("it starts in epoch {}, which does not follow the previous segment's", epoch);
   if (!committees) {
     return make_storage_error(ErrorKind::damaged, "{}/{} is invalid: {}", archive.get_name(),
                               format_segment_path(last_height_ + 1), committees.error().message);

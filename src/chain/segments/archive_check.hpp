@@ -9,7 +9,9 @@ namespace tuvalo::segments {
 class ArchiveCursor {
  public:
   explicit ArchiveCursor(const protocol::CommitteePtr& genesis_committee)
-      : chain_id_(genesis_committee->get_chain_id()), committees_{{protocol::Epoch(0), genesis_committee}}, last_root_(chain_id_) {}
+      : chain_id_(genesis_committee->get_chain_id()),
+        committees_{{protocol::Epoch(0), genesis_committee}},
+        last_root_(chain_id_) {}
 
   // Advances only on success, so another archive can be tried.
   [[nodiscard]] StorageResult<Segment> read_next(SegmentArchive& archive, WorkerPool& pool);

@@ -112,12 +112,13 @@ StorageResult<bool> Archiver::verify_expired_group(Target& target, uint64_t end_
   return true;
 }
 
-StorageResult<> Archiver::check_lower_groups(SegmentArchive& archive, uint64_t group) const {
+StorageResult<> Archiver::check_lower_groups(SegmentArchive& archive, uint64_t group) {
   if (group <= archive.get_first_group()) return {};
   for (const uint64_t lower_group : std::set{archive.get_first_group(), group - 1}) {
     const auto segment = archive.read_segment(genesis_committee_->get_chain_id(), get_first_height(lower_group));
     if (segment) continue;
     if (segment.error().kind == ErrorKind::fatal) return tl::unexpected(segment.error());
+    if (archive.is_directory() && verify_group(archive, lower_group, true)) continue;
     return make_storage_error(ErrorKind::fatal,
                               "it lacks older history ({}); mount it, fill it with `tuvalo archive copy`, or set its "
                               "first_height to {} if it need not hold lower heights",

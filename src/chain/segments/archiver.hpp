@@ -42,7 +42,8 @@ class Archiver {
   StorageResult<bool> verify_expired_group(Target& target, uint64_t end_group);
 
   // Fails unless the archive still has its first group and the one below `group`, which an emptied disk has not.
-  StorageResult<> check_lower_groups(SegmentArchive& archive, uint64_t group) const;
+  // A directory is repaired first, if the store holds the group.
+  StorageResult<> check_lower_groups(SegmentArchive& archive, uint64_t group);
   bool has_group_files(SegmentArchive& archive, uint64_t group) const;
   // A directory's missing or damaged files are written from the store first, if `may_create` or if they exist.
   StorageResult<> verify_group(SegmentArchive& archive, uint64_t group, bool may_create);

@@ -134,6 +134,8 @@ TEST_F(ArchiverTest, UploadsAgainWhatADirectoryHasLostWithinTheRetention) {
   Archiver archiver(get_genesis_committee(chain_), *chain_.results, {open_directory("/first")}, 100'000);
   run_archiver(archiver, Height(2200));
   for (const uint64_t height : {1, 1024}) require_value(disk_.remove_file(get_path("/first", height)));
+  run_archiver(archiver, Height(3200));
+  storage::flip_bit(disk_, get_path("/first", 2048), 5000);
   run_archiver(archiver, Height(4200));
   EXPECT_EQ(verify(open_directory("/first")), "4095");
 }

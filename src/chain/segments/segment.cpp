@@ -160,8 +160,7 @@ StorageResult<Segment> decode_segment(ByteView bytes, const std::string& name) {
   return std::move(*segment);
 }
 
-Result<Committees> verify_segment(const Segment& segment, protocol::CommitteePtr committee,
-                                              WorkerPool& pool) {
+Result<Committees> verify_segment(const Segment& segment, protocol::CommitteePtr committee, WorkerPool& pool) {
   TUVALO_TRY(check_links(segment));
   Committees committees{{committee->get_epoch(), committee}};
   protocol::SignatureChecker proof_checker;
@@ -203,7 +202,8 @@ StorageResult<> verify_against_store(const Segment& segment, const storage::Resu
                                 epoch - 1);
     committee = protocol::Committee::create(genesis_committee->get_chain_id(), proof->info);
   }
-  const Result<Committees> verified = committee.and_then([&](const auto& trusted) { return verify_segment(segment, trusted, pool); });
+  const Result<Committees> verified =
+      committee.and_then([&](const auto& trusted) { return verify_segment(segment, trusted, pool); });
   if (!verified) return make_storage_error(ErrorKind::damaged, "{} is invalid: {}", path, verified.error().message);
   // Each root commits to the lower ones, so the highest that is stored decides.
   for (const api::PublishedResult& result : std::views::reverse(segment.results)) {

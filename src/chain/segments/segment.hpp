@@ -59,7 +59,7 @@ using Committees = std::map<protocol::Epoch, protocol::CommitteePtr>;
 // Checks every hash, link and signature, and that the segment ends where it must. `committee` is trusted, and is of the
 // epoch before the first height's, or of epoch 0. Returns the committees from that one to the last height's.
 [[nodiscard]] Result<Committees> verify_segment(const Segment& segment, protocol::CommitteePtr committee,
-                                                            WorkerPool& pool);
+                                                WorkerPool& pool);
 // The same from the epoch proofs in `store`. An invalid segment is ErrorKind::damaged. One of an epoch that `store`
 // cannot reach, or of another branch, is ErrorKind::fatal.
 [[nodiscard]] StorageResult<> verify_against_store(const Segment& segment, const storage::ResultStore& store,

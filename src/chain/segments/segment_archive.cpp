@@ -19,13 +19,13 @@ std::string remove_trailing_slashes(std::string text) {
 }
 
 StorageResult<Bytes> read_segment_file(storage::FileSystem& file_system, const std::string& path) {
-    const storage::FilePtr file = TUVALO_TRY(file_system.open_file(path, OpenMode::read_only));
-    const uint64_t size = TUVALO_TRY(file->get_size());
-    if (size > max_segment_bytes)
-      return make_storage_error(ErrorKind::damaged, "{} is damaged: it exceeds {} bytes", path, max_segment_bytes);
-    Bytes bytes(size);
-    TUVALO_TRY(file->read(0, bytes));
-    return bytes;
+  const storage::FilePtr file = TUVALO_TRY(file_system.open_file(path, OpenMode::read_only));
+  const uint64_t size = TUVALO_TRY(file->get_size());
+  if (size > max_segment_bytes)
+    return make_storage_error(ErrorKind::damaged, "{} is damaged: it exceeds {} bytes", path, max_segment_bytes);
+  Bytes bytes(size);
+  TUVALO_TRY(file->read(0, bytes));
+  return bytes;
 }
 
 StorageResult<> write_segment_file(storage::FileSystem& file_system, const Path& path, ByteView bytes) {
@@ -52,10 +52,12 @@ StorageResult<> write_segment_file(storage::FileSystem& file_system, const Path&
 }  // namespace
 
 template <class Value>
-StorageResult<Value> SegmentArchive::access_directory(std::function<StorageResult<Value>(storage::FileSystem&)> access) {
+StorageResult<Value> SegmentArchive::access_directory(
+    std::function<StorageResult<Value>(storage::FileSystem&)> access) {
   if (!last_access_.valid() || last_access_.wait_for(0s) == std::future_status::ready) {
     const auto result = std::make_shared<std::optional<StorageResult<Value>>>();
-    std::packaged_task<void()> task([result, access = std::move(access), file_system = file_system_] { *result = access(*file_system); });
+    std::packaged_task<void()> task(
+        [result, access = std::move(access), file_system = file_system_] { *result = access(*file_system); });
     last_access_ = task.get_future();
     std::thread(std::move(task)).detach();
     if (last_access_.wait_for(timeout_) == std::future_status::ready) return std::move(**result);
@@ -65,13 +67,13 @@ StorageResult<Value> SegmentArchive::access_directory(std::function<StorageResul
 
 SegmentArchive::SegmentArchive(storage::FileSystem& file_system, const ArchiveLocation& location, Duration timeout)
     : name_(remove_trailing_slashes(location.url.empty() ? location.directory.string() : location.url)),
-      first_group_(get_group(location.first_height)), timeout_(timeout) {
+      first_group_(get_group(location.first_height)),
+      timeout_(timeout) {
   if (location.url.empty()) {
     file_system_ = &file_system;
     return;
   }
-  const auto client =
-      std::make_shared<net::HttpClient>(name_, net::HttpClientOptions{timeout, max_segment_bytes});
+  const auto client = std::make_shared<net::HttpClient>(name_, net::HttpClientOptions{timeout, max_segment_bytes});
   transport_ = [client](std::string_view method, std::string_view target, std::string_view body) {
     return client->send_request(method, target, body);
   };
@@ -86,7 +88,8 @@ std::string SegmentArchive::get_path(Height first_height) const {
 
 StorageResult<Bytes> SegmentArchive::read_file(Height first_height) {
   const std::string path = get_path(first_height);
-  if (is_directory()) return access_directory<Bytes>([path](auto& file_system) { return read_segment_file(file_system, path); });
+  if (is_directory())
+    return access_directory<Bytes>([path](auto& file_system) { return read_segment_file(file_system, path); });
   const Result<net::HttpResponse> response = transport_("GET", "/" + format_segment_path(first_height), {});
   if (!response) return make_storage_error(ErrorKind::fatal, "cannot read {}: {}", path, response.error().message);
   if (response->status == 200) return Bytes(response->body.begin(), response->body.end());
@@ -137,22 +140,24 @@ StorageResult<> SegmentArchive::write_segment(Segment segment) {
 }
 
 StorageResult<> SegmentArchive::sync_segment(Height first_height) {
-  return access_directory<void>([path = Path(get_path(first_height))](storage::FileSystem& file_system) -> StorageResult<> {
-    const storage::FilePtr file = TUVALO_TRY(file_system.open_file(path, OpenMode::read_only));
-    TUVALO_TRY(file->sync());
-    file->drop_cache(max_segment_bytes);
-    TUVALO_TRY(file_system.sync_directory(path.parent_path()));
-    return file_system.sync_directory(path.parent_path().parent_path());
-  });
+  return access_directory<void>(
+      [path = Path(get_path(first_height))](storage::FileSystem& file_system) -> StorageResult<> {
+        const storage::FilePtr file = TUVALO_TRY(file_system.open_file(path, OpenMode::read_only));
+        TUVALO_TRY(file->sync());
+        file->drop_cache(max_segment_bytes);
+        TUVALO_TRY(file_system.sync_directory(path.parent_path()));
+        return file_system.sync_directory(path.parent_path().parent_path());
+      });
 }
 
 std::optional<SegmentHeader> SegmentArchive::read_header(Height first_height) {
-  const auto header = access_directory<SegmentHeader>([path = get_path(first_height)](storage::FileSystem& file_system) -> StorageResult<SegmentHeader> {
-    const storage::FilePtr file = TUVALO_TRY(file_system.open_file(path, OpenMode::read_only));
-    Bytes bytes = encode(SegmentHeader());
-    TUVALO_TRY(file->read(storage::frame_header_size, bytes));
-    return Decoder(bytes).read<SegmentHeader>();
-  });
+  const auto header = access_directory<SegmentHeader>(
+      [path = get_path(first_height)](storage::FileSystem& file_system) -> StorageResult<SegmentHeader> {
+        const storage::FilePtr file = TUVALO_TRY(file_system.open_file(path, OpenMode::read_only));
+        Bytes bytes = encode(SegmentHeader());
+        TUVALO_TRY(file->read(storage::frame_header_size, bytes));
+        return Decoder(bytes).read<SegmentHeader>();
+      });
   return header ? std::optional(*header) : std::nullopt;
 }
 

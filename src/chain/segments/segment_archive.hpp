@@ -9,7 +9,8 @@
 
 namespace tuvalo::segments {
 
-// Its functions block, for at most `timeout` per file. Not thread-safe, but any number of processes may use one directory.
+// Its functions block, for at most `timeout` per file. Not thread-safe, but any number of processes may use one
+// directory.
 class SegmentArchive {
  public:
   SegmentArchive(storage::FileSystem& file_system, const ArchiveLocation& location, Duration timeout = 20s);

@@ -133,7 +133,8 @@ Result<ValidatorConfig> read_validator_config(const Path& path) {
   std::error_code ignored_error;
   const Path resolved_data_directory = weakly_canonical(config.data_directory, ignored_error);
   for (const segments::ArchiveLocation& archive : config.archives) {
-    if (!archive.directory.empty() && (is_inside(archive.directory, config.data_directory) || is_inside(archive.directory, resolved_data_directory)))
+    if (!archive.directory.empty() &&
+        (is_inside(archive.directory, config.data_directory) || is_inside(archive.directory, resolved_data_directory)))
       return make_error("{}: the archive {} is inside data_directory", path.string(), archive.directory.string());
   }
   if (config.lanes.fetch_delay <= config.deferral_interval) {

@@ -76,7 +76,8 @@ TEST_F(ConfigFileTest, RefusesAnArchiveThatIsAmbiguousOrInTheDataDirectory) {
 
   create_directory(root / "disk");
   create_directory_symlink("disk", root / "link");
-  const Path path = write_example("validator.toml", false, {"data_directory=link", R"(archives=[{directory = "disk/archive"}])"});
+  const Path path =
+      write_example("validator.toml", false, {"data_directory=link", R"(archives=[{directory = "disk/archive"}])"});
   const auto config = read_validator_config(path);
   ASSERT_FALSE(config);
   EXPECT_THAT(config.error().message, HasSubstr("inside data_directory"));

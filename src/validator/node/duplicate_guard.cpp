@@ -18,7 +18,8 @@ Result<> DuplicateGuard::on_refusal(Instant now, protocol::ValidatorIndex peer, 
   // Faulty validators alone cannot stop a process.
   if (!committee.is_reached(protocol::Threshold::one_honest, stake)) return {};
   return make_error(
-      "validators with more than a third of stake are or were connected to another process with this consensus key, so this "
+      "validators with more than a third of stake are or were connected to another process with this consensus key, so "
+      "this "
       "one stops; two processes that sign would be slashed");
 }
 

@@ -163,7 +163,8 @@ void PeerMesh::start_reading(Peer& peer, const net::ConnectionPtr& connection) {
 
 Bytes PeerMesh::make_greeting(const Peer& peer, bool is_refusal) const {
   Bytes frame = protocol::make_version_greeting();
-  if (options_.process_id || is_refusal) Encoder(frame).write(ProcessGreeting{options_.process_id, is_refusal, peer.replaced_nonces});
+  if (options_.process_id || is_refusal)
+    Encoder(frame).write(ProcessGreeting{options_.process_id, is_refusal, peer.replaced_nonces});
   return frame;
 }
 
@@ -187,7 +188,8 @@ void PeerMesh::on_greeting(Peer& peer, ByteView frame) {
   }
   if (peer.process_id && !is_same_location(peer.process_id, greeting.process_id)) {
     peer.replaced_nonces.push_back(peer.process_id->start_nonce);
-    if (peer.replaced_nonces.size() > max_replaced_process_count) peer.replaced_nonces.erase(peer.replaced_nonces.begin());
+    if (peer.replaced_nonces.size() > max_replaced_process_count)
+      peer.replaced_nonces.erase(peer.replaced_nonces.begin());
   }
   peer.process_id = greeting.process_id;
   peer.is_unconfirmed = false;
@@ -202,7 +204,8 @@ void PeerMesh::on_frame(Peer& peer, const net::Connection* connection, ByteView 
     // When both ends have just dialled, both keep the connection that the lower newest key made.
     const protocol::PublicKey peer_key = net::read_endorsement(*candidate->get_peer_certificate())->signers.front().key;
     if (peer.connection && peer.is_unconfirmed && options_.issuer->get_newest_key() < peer_key) return;
-    if (peer.connection && !peer.is_unconfirmed && !is_same_location(read_process_greeting(frame).process_id, peer.process_id)) {
+    if (peer.connection && !peer.is_unconfirmed &&
+        !is_same_location(read_process_greeting(frame).process_id, peer.process_id)) {
       log_refusal(peer, "a second process has its consensus key; the first stays connected");
       peer.refused = std::move(candidate);
       return peer.refused->send(make_greeting(peer, true));

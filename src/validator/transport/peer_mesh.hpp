@@ -43,7 +43,8 @@ struct MeshOptions {
   std::function<void(protocol::ValidatorIndex peer)> on_later_epoch_suspected = [](protocol::ValidatorIndex) {};
   // Peers take all processes of a validator that state none for the same one.
   std::optional<ProcessId> process_id{};
-  // Called on the mesh's loop when `peer` refuses this process, because it is or was connected to another of this validator.
+  // Called on the mesh's loop when `peer` refuses this process, because it is or was connected to another of this
+  // validator.
   std::function<void(protocol::ValidatorIndex peer)> on_refused = [](protocol::ValidatorIndex) {};
 };
 
@@ -101,9 +102,9 @@ class PeerMesh {
     protocol::PublicKey key{};  // which `connection` and `candidate` have proven
     Result<net::Address> address;
     net::ConnectionPtr connection;
-    net::ConnectionPtr candidate;         // accepted, but its dialler has not yet chosen it
-    net::ConnectionPtr refused;           // of another process, and open until that has read the refusal
-    std::optional<ProcessId> process_id;  // from the greeting of `connection`
+    net::ConnectionPtr candidate;           // accepted, but its dialler has not yet chosen it
+    net::ConnectionPtr refused;             // of another process, and open until that has read the refusal
+    std::optional<ProcessId> process_id;    // from the greeting of `connection`
     std::vector<uint64_t> replaced_nonces;  // of the latest processes that one in another location has replaced
     Backlog backlog;
     Instant dial_time = Instant::min();  // the latest start of a successful attempt
