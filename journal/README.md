@@ -18,6 +18,7 @@ at the time of writing. `make format` generates this index.
 - [The bridge process](decisions/bridge-process.md)
 - [Browser pages](decisions/browser-pages.md)
 - [The build's time](decisions/build-time.md)
+- [An independent check of bundles and heartbeats](decisions/bundles-and-heartbeats-check.md)
 - [Bundles in the C++ SDK, the gateway and the load generator](decisions/bundles-in-the-cpp-sdk.md)
 - [Execution by bundles, atomic bundles and compact updates](decisions/bundle-execution.md)
 - [Bundles: padded at rest, unpadded between validators](decisions/bundle-format.md)
@@ -45,6 +46,7 @@ at the time of writing. `make format` generates this index.
 - [Epoch checkpoints](decisions/epoch-checkpoints.md)
 - [The exchange's speed](decisions/exchange-speed.md)
 - [Keeping the sequential part of execution small](decisions/execution-steps.md)
+- [Failed validators at the peak, and 100 validators](decisions/failed-validators-at-the-peak.md)
 - [Finality after direct promises](decisions/finality.md)
 - [One flow controller](decisions/flow-control.md)
 - [A table of multiples for each frequent key](decisions/frequent-keys.md)
@@ -92,6 +94,7 @@ at the time of writing. `make format` generates this index.
 - [Replay evicted the batches of an unexecuted block](decisions/recovered-batches.md)
 - [Resolving a broker's orders after an overload](decisions/recovery-at-scale.md)
 - [Refusing unknown input](decisions/refusing-unknown-input.md)
+- [The testers' scripts for the bugs of release 0.5.0, on protocol version 4](decisions/release-0.5.0-cases.md)
 - [Signing again after a restart](decisions/restart-rule.md)
 - [Result store: history without memory](decisions/result-store.md)
 - [Safety file: telling a torn write from damage](decisions/safety-file.md)
@@ -99,6 +102,7 @@ at the time of writing. `make format` generates this index.
 - [Sharing verification without a feedback loop](decisions/shared-verification.md)
 - [Slim orders: who gets an order's witness](decisions/slim-orders.md)
 - [A block waited for the slowest of 21](decisions/slowest-validator.md)
+- [Keeping slow hosts off the path](decisions/slow-hosts.md)
 - [What snapshots and a returning validator cost the others](decisions/snapshot-writes.md)
 - [What grows in a long run](decisions/soak.md)
 - [Executing a block before it is final](decisions/speculative-execution.md)
@@ -136,6 +140,31 @@ at the time of writing. `make format` generates this index.
 - [O11: A leader with a slow disk promised orders that expired below its block](bugs/O11-promise-expires-below-its-block.md)
 - [O20: Rationing lasted 0.8 s longer than an overload](bugs/O20-overdraft-prolongs-rationing.md)
 - [O21: Clients left the direct path after a pause of all validators](bugs/O21-pause-ends-the-direct-path.md)
+- [A1: a replaced process signed again once its standby had stopped](bugs/a1-replaced-process-signs-again.md)
+- [A2: a validator pruned into an archive that had lost all earlier history](bugs/a2-pruning-into-an-emptied-archive.md)
+- [A3: `archive verify` did not check a segment's first epoch proof](bugs/a3-verify-skips-an-epoch-proof.md)
+- [A4: segment requests delayed every other read of an observer](bugs/a4-segment-requests-delay-reads.md)
+- [A5: two processes with one key both sign in a split network](bugs/a5-two-processes-sign-in-a-split.md)
+- [A6: a height that no node holds stops pruning](bugs/a6-lost-height-stops-pruning.md)
+- [A7: an archive inside a linked data directory was accepted](bugs/a7-archive-inside-linked-data-directory.md)
+- [A8: `history --from` refused the statement's own times](bugs/a8-range-refuses-milliseconds.md)
+- [A9: an unresponsive archive directory kept a validator from exiting](bugs/a9-unresponsive-directory-blocks-exit.md)
+- [B1: stolen keys could take a deposit that was not final](bugs/b1-redirected-deposit-paid-before-finality.md)
+- [B2: a reorganization of final blocks lost a deposit without an alarm](bugs/b2-replaced-final-deposit.md)
+- [B3: a thief or an occasional error could postpone a lock past the payment](bugs/b3-errors-postpone-the-lock.md)
+- [B4: refused transactions raised the tip to the maximum](bugs/b4-refusals-raise-the-fee.md)
+- [B5: a transfer that the token had refused was never relayed again](bugs/b5-refused-transfer-not-retried.md)
+- [B6: an EVM node with an old head raised a false alarm, or hid its lag](bugs/b6-old-evm-head.md)
+- [B7: a bridge with an old and damaged file never became ready](bugs/b7-old-damaged-withdrawal-file.md)
+- [B8: `contract deposit` exited with 1 although it had deposited](bugs/b8-deposit-exits-1-and-is-credited.md)
+- [B9: 4,096 uncredited deposits hid the theft of later ones](bugs/b9-uncredited-page-hides-theft.md)
+- [B10: an upgraded chain hid false deposits, and an old chain could not be connected](bugs/b10-chain-state-before-the-bridge.md)
+- [B11: a bridge's port had no limit per client](bugs/b11-no-client-limit.md)
+- [B12: one validator could suppress another's report](bugs/b12-copied-report.md)
+- [B13: a validator that is cut off locks an honest chain's contract](bugs/b13-cut-off-validator-locks.md)
+- [B14: a thief who stops or removes the honest validators avoids the lock](bugs/b14-stopped-validators-do-not-lock.md)
+- [B15: `contract deploy` accepted deposit ids that the chain had used](bugs/b15-deployment-reuses-deposit-ids.md)
+- [B16: a validator that was jailed while it was down raised a permanent alarm](bugs/b16-jailed-validator-locks.md)
 - [C1: deliveredHeight ran ahead of the emitted updates](bugs/c1-delivered-height.md)
 - [C2: a stop placed after a fill was not reduce-only](bugs/c2-stop-default.md)
 - [C3: order cancel called an open order not open](bugs/c3-cancel-not-open.md)
@@ -193,6 +222,10 @@ at the time of writing. `make format` generates this index.
 - [C56: misspelled fields and parameters were silently ignored](bugs/c56-unknown-fields-ignored.md)
 - [C57: the example maker's dead-man switch cancelled a stop-loss after the program had exited](bugs/c57-switch-cancels-stop.md)
 - [C58: the TypeScript SDK refused `undefined` fields, and accepted two ineffective requests](bugs/c58-undefined-and-ineffective-fields.md)
+- [C59: a new TypeScript trader's read timed out in a halt](bugs/c59-first-read-in-a-halt-times-out.md)
+- [C60: a validator could withhold the markets from a subscriber for ever](bugs/c60-withheld-markets-unnoticed.md)
+- [C61: a first validator that never sends a heartbeat is kept](bugs/c61-first-validator-sends-no-heartbeat.md)
+- [C62: a failed connect hid the only validator's answer](bugs/c62-connect-error-hides-the-height.md)
 - [C63: a validator that replayed the chain slowly could hide updates without bound](bugs/c63-lagging-validator-hides-updates.md)
 - [D1: a debited withdrawal had no proof](bugs/d1-unprovable-withdrawal.md)
 - [D2: history left with the old validator set](bugs/d2-history-lost-with-the-old-set.md)
@@ -308,6 +341,7 @@ at the time of writing. `make format` generates this index.
 - [K31: a faulty lane fails honest leaders' rounds (partly open)](bugs/k31-faulty-lane-fails-rounds.md)
 - [K32: `tls.key` alone got epoch secrets, and the operator token travelled in clear](bugs/k32-tls-key-gets-secrets.md)
 - [K33: a surge refuses accounts that are far below their share](bugs/k33-surge-refuses-quiet-accounts.md)
+- [K34: four times the capacity of execution stops all admission (open)](bugs/k34-execution-overload-refuses-cancels.md)
 - [L1: byte rates near zero were accepted](bugs/l1-byte-rates-starve-the-node.md)
 - [L2: `tuvalo check` refused histories of release 0.1.0](bugs/l2-first-history-format.md)
 - [L3: a gateway order of release 0.3.0 executed twice](bugs/l3-counter-ids-execute-twice.md)
@@ -396,6 +430,8 @@ at the time of writing. `make format` generates this index.
 - [V52: two frozen sources outvoted a live one for up to 60 s](bugs/v52-frozen-sources-outvote-live-one.md)
 - [V53: the feeder ignored `Retry-After` if the body of a 429 was oversized or stalled](bugs/v53-unread-body-discards-retry-after.md)
 - [V60: `tuvalo status` counted one node for two validators](bugs/v60-status-counts-another-node.md)
+- [V61: two sources that froze in a spike outvoted the one that returned from it](bugs/v61-frozen-spike-outvotes-returning-source.md)
+- [V62: the HTTP client took a reply with status 103 for the final one](bugs/v62-informational-reply-taken-as-final.md)
 - [W1: The ticket executed a resent order twice](bugs/w1-ticket-repeats-order.md)
 - [W2: The error of a repeated request was shown as a refusal](bugs/w2-browser-repeats-request.md)
 - [W3: An unresolved id swallowed a later order](bugs/w3-unresolved-id-swallows-order.md)
@@ -476,3 +512,9 @@ at the time of writing. `make format` generates this index.
 - [X58: failing fill-or-kill trigger orders delayed other accounts' stops](bugs/x58-failed-checks-delay-stops.md)
 - [X59: the available amount ignored held equity while a mark lagged](bugs/x59-available-ignores-held-equity.md)
 - [X60: funding counted a bid whose owner had margin only between blocks](bugs/x60-funding-counts-bid-without-margin.md)
+- [X61: a busy account with little collateral lost the ids of its slower counter](bugs/x61-busy-small-account-loses-counter-ids.md)
+- [X62: other accounts' ids could cost a lagging counter its ids](bugs/x62-full-queue-exhausts-id-search.md)
+- [X63: many interleaved counters that skip ids lose a few (open)](bugs/x63-many-skipping-counters-lose-ids.md)
+- [X64: one paused market's kept profit made another's wrong mark final](bugs/x64-kept-profit-stops-a-correction.md)
+- [X65: profit at a wrong mark that no pause keeps pays for another market's loss (open)](bugs/x65-unpaused-wrong-mark-pays-other-loss.md)
+- [X66: an account below its kept profit closes at the top of a spike (open)](bugs/x66-account-below-kept-profit-closes-at-spike.md)

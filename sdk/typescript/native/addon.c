@@ -8,8 +8,8 @@ enum { max_argument_count = 4, any_size = 0 };
 
 // Returns the calling thread's context, and the bytes of each argument. Unless each of the `count` arguments is a
 // Uint8Array of its size in `sizes`, it throws a TypeError and returns null. Each `any_size` becomes the actual size.
-static secp256k1_context* read_arguments(napi_env environment, napi_callback_info call, size_t count,
-                                         size_t sizes[], void* bytes[]) {
+static secp256k1_context* read_arguments(napi_env environment, napi_callback_info call, size_t count, size_t sizes[],
+                                         void* bytes[]) {
   napi_value values[max_argument_count];
   size_t capacity = max_argument_count;
   void* context = NULL;
