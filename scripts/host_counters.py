@@ -21,7 +21,7 @@ def describe_processor() -> str:
     return f"{name} ({family}/{model}), {'IFMA' if 'avx512ifma' in text else 'no IFMA'}"
 
 
-def add_thread_counters(counters: collections.Counter[str]) -> None:
+def add_thread_counters(counters: dict[str, float]) -> None:
     """Sums the threads of each name. A thread that exits takes its counts with it."""
     for directory in pathlib.Path("/proc").glob("[0-9]*/task/*"):
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):
@@ -34,17 +34,17 @@ def add_thread_counters(counters: collections.Counter[str]) -> None:
             counters[f"thread/{name}/kernel_s"] += int(fields.split()[12]) * TICK_S
 
 
-def add_network_counters(counters: collections.Counter[str]) -> None:
+def add_network_counters(counters: dict[str, float]) -> None:
     for line in read_proc("net/dev").splitlines()[2:]:
         interface, values = line.split(":")
         for name, index in [("received_bytes", 0), ("received_packets", 1), ("sent_bytes", 8), ("sent_packets", 9)]:
             counters[f"link/{interface.strip()}/{name}"] = int(values.split()[index])
-    names, values = (line.split()[1:] for line in read_proc("net/snmp").splitlines() if line.startswith("Tcp:"))
-    counters["tcp/retransmissions"] = int(values[names.index("RetransSegs")])
+    tcp_names, tcp_values = (line.split()[1:] for line in read_proc("net/snmp").splitlines() if line.startswith("Tcp:"))
+    counters["tcp/retransmissions"] = int(tcp_values[tcp_names.index("RetransSegs")])
 
 
-def read_counters() -> collections.Counter[str]:
-    counters: collections.Counter[str] = collections.Counter()
+def read_counters() -> dict[str, float]:
+    counters: dict[str, float] = collections.defaultdict(float)
     for state, tick_count in zip(CPU_STATES, read_proc("stat").split()[1:]):
         counters[f"cpu/{state}_s"] = int(tick_count) * TICK_S
     for fields in map(str.split, read_proc("diskstats").splitlines()):

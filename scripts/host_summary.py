@@ -154,7 +154,7 @@ class Run:
 
     def print_hosts(self) -> None:
         certified_blocks = self.group_block_events()["certificate"]
-        last_counts = collections.Counter(max(block, key=block.get) for block in certified_blocks)
+        last_counts = collections.Counter(max(block, key=block.__getitem__) for block in certified_blocks)
         rows = [[sample.host_index, sample.fields["processor"], sample.get_rate("cpu/steal_s"), sample.get_rate("cpu/idle_s"),
                  round(sample.get_rate("metric/admitted_orders_total")), round(sample.get_rate("metric/carried_orders_total")),
                  format_quantiles(self.list_round_trips_ms(sample.host_index)), last_counts[sample.host_index],
