@@ -9,7 +9,7 @@ simulator tests had been weakened or removed, and four more failed once leaders 
 
 ## Design
 
-[docs/architecture.md](../../docs/architecture.md#overload) has the rules. Three choices matter most.
+[docs/flow-control.md](../../docs/flow-control.md#overload) has the rules. Three choices matter most.
 
 - **No limit until overload is proven.** A delay that is high proves nothing. One that keeps rising, with a growing queue, does.
 - **Usage comes from block results.** All validators then agree on each account's usage and share without a message, and leaders apply
