@@ -1,5 +1,28 @@
-// Checks what a trader was told against the account's verified updates and its statement. docs/client-fault-test.md
-// lists the promises by the names that are reported here.
+// Checks what a trader was told against the account's verified updates and its statement. This file and
+// gateway_checker.js report a violation under the name before the colon:
+//   Every action is answered: with an outcome, a drop, an error or "unknown".
+//   A pre-confirmation has an outcome: a killed gateway still knows each order that it acknowledged. An acknowledged
+//     cancel or modify that fails has a `REJECTED` event.
+//   An executed action is saved: at the reported height, and with the reported events.
+//   A failed action has no effect: after a drop, `not_sent`, a refusal, or any error but -1007.
+//   A duplicate id was accepted: -4116 and `duplicate_client_order_id` mean that the order exists.
+//   An order executes once: through retries and restarts.
+//   Only what was sent executes: with the terms or the amount that was sent.
+//   Actions execute in order: that of one SDK trader or WebSocket, or of a reply and a later request. Cancels of one
+//     order are exempt.
+//   Fills keep the order's terms: its limit and total size, also after a modify. A stop fills only after it fires.
+//   An ended order never fills: no event follows its cancel or last fill.
+//   A cancel-all ends earlier orders: by its block, and in its scope.
+//   A dead-man switch fires: by the first block past its timeout.
+//   A bulk cancel has a cause: a cancel-all that was not sent before the order, or a switch that was due.
+//   Each update comes once and in order: also across a restart.
+//   A read shows the state of its height: the SDK's balance and open orders.
+//   The statement has every balance change: with the same height, amount, trade and stealth address.
+//   Stealth addresses are fresh: none repeats.
+//   The gateway lists each order's true outcome: its status, price, filled size and height in `allOrders`.
+//   The gateway lists every trade: in `userTrades`, once and in order.
+//   The gateway shows the true account: the balance, the positions and the withdrawals.
+//   Stream events are final and complete: no trade is missing while a stream is open, and no status is taken back.
 //
 // A record has `actions` (action_log.js), the `updates` and `snapshots` that its SDK delivered, `chainUpdates` from
 // another client of the account, the observer's `statement`, and `blockTimesMs` by height.
