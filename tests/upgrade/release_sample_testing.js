@@ -145,7 +145,11 @@ export function defineStateFileTests() {
 
 /** Starts the sample's gateway, and checks that it remembers its orders. */
 export async function startGateway() {
-  const gateway = new Gateway(JSON.parse(await devnet.runCommand("gateway", "--trader", 10)));
+  return checkGatewayOrders(new Gateway(JSON.parse(await devnet.runCommand("gateway", "--trader", 10))));
+}
+
+/** Checks that `gateway` has the sample's orders, and returns it. @param {Gateway} gateway */
+export async function checkGatewayOrders(gateway) {
   const getOrder = (name) => gateway.call("GET", "/fapi/v1/order", { symbol: "BTCUSDC", origClientOrderId: name });
   for (const order of expected.gatewayOrders) assertUnchanged(await getOrder(order.clientOrderId), order);
   return gateway;

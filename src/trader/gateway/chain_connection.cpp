@@ -9,6 +9,9 @@ namespace tuvalo::gateway {
 // Changes are pushed. A read shows that there has been none.
 constexpr uint64_t market_refresh_ticks = 20;
 constexpr Duration max_markets_age = 5s;
+// 2,500 reads a second take about half of the work quota.
+constexpr Duration read_interval = 400us;
+constexpr Duration read_burst_duration = 200ms;
 // Between two ticks.
 constexpr Duration max_pause = 1s;
 
@@ -104,6 +107,13 @@ void ChainConnection::on_connection_error(const Error& error) {
   if (now - error_log_time_ < 1s) return;
   error_log_time_ = now;
   spdlog::warn("{}", error.message);
+}
+
+void ChainConnection::schedule_read(Task start_read) {
+  const Instant now = environment_.clock.get_now();
+  read_end_time_ = std::max(read_end_time_, now) + read_interval;
+  const Duration delay = read_end_time_ - now - read_burst_duration;
+  delay > Duration::zero() ? environment_.loop.post_after(delay, std::move(start_read)) : start_read();
 }
 
 bool ChainConnection::are_markets_outdated() const {

@@ -59,6 +59,10 @@ class ChainConnection final : private client::Listener {
   uint64_t get_head_time_ms() const { return head_time_ms_; }
   uint64_t get_time_ms() const { return environment_.clock.get_wall_time_ms(); }
 
+  // Runs `start_read` now, or once the earlier reads of all accounts leave room for it. A validator pauses a connection
+  // that exceeds its work quota, which would delay every account's orders.
+  void schedule_read(Task start_read);
+
   const MarketsPtr& get_markets() const { return markets_; }
   // Whether no read of the markets has succeeded for a few seconds. All marks then count as stale.
   bool are_markets_outdated() const;
@@ -113,6 +117,7 @@ class ChainConnection final : private client::Listener {
   uint64_t head_time_ms_ = 0;
   uint64_t tick_count_ = 0;
   Instant tick_time_;
+  Instant read_end_time_;  // At the maximum rate, the reads so far would last until then.
   Instant error_log_time_;
 };
 
