@@ -271,7 +271,8 @@ class AccountService final : private AccountListener {
   std::vector<BundleSent::Entry> unsent_entries_;
   std::map<uint64_t, Waiter> waiters_;  // By tag, and so by deadline.
   std::deque<ConditionWaiter> condition_waiters_;
-  SharedRead<ApiResult<AccountViewPtr>> account_read_{[this](const auto& on_read) { connection_->schedule_read([this, on_read] { start_account_read(on_read); }); }};
+  SharedRead<ApiResult<AccountViewPtr>> account_read_{
+      [this](const auto& on_read) { connection_->schedule_read([this, on_read] { start_account_read(on_read); }); }};
 };
 
 }  // namespace tuvalo::gateway

@@ -230,7 +230,8 @@ void AccountService::start_history_recovery() {
   RecoveryQuery query = RecoveryQuery::create(store_);
   if (query.is_empty()) return;
   if (!environment_.statement.is_configured()) {
-    return spdlog::log(settings_.is_hosted ? spdlog::level::debug : spdlog::level::warn, "some history is unknown; set observer_url and viewer_key_file to read it from the statement");
+    return spdlog::log(settings_.is_hosted ? spdlog::level::debug : spdlog::level::warn,
+                       "some history is unknown; set observer_url and viewer_key_file to read it from the statement");
   }
   history_recovery_ = std::make_shared<const HistoryRecovery>(
       HistoryRecovery{std::move(query), environment_.clock.get_now() + recovery_wait_timeout});

@@ -198,7 +198,7 @@ const Config& get_gateway_config() {
 
 const Credentials& get_credentials() {
   static const Credentials credentials =
-      require(read_or_create_credentials(get_gateway_config().data_directory, get_gateway_config().key_file));
+      require(read_or_create_credentials(get_gateway_config().data_directory, *get_gateway_config().key_file));
   return credentials;
 }
 
