@@ -8,6 +8,7 @@ namespace {
 
 using namespace execution;
 
+constexpr size_t max_bundle_action_count = 5;
 constexpr uint64_t trader_count = 3;
 constexpr uint64_t operator_count = 5;  // The last is not a validator at genesis.
 
@@ -74,16 +75,24 @@ class ChainDriver {
     return {chain.next_deposit_id++, DepositTarget::account, account, to_usd(100)};
   }
 
+  Action draw_action(const crypto::TraderKeys& trader) {
+    const AccountOperation operation = PlaceOrder{.client_order_id = next_order_id_++,
+                                                  .side = choices_.draw_chance(50) ? Side::buy : Side::sell,
+                                                  .price = test_price,
+                                                  .size = Size(1 + static_cast<int64_t>(choices_.draw(100)))};
+    const Action action{chain.get_expiry(), AccountAction{trader.get_account_id(), mutate(operation), draw_stream_position()}};
+    return choices_.draw_chance(10) ? mutate(action) : action;
+  }
+
   void submit_action() {
     const crypto::TraderKeys& trader = traders_[choices_.draw(trader_count)];
-    AccountOperation operation = PlaceOrder{.client_order_id = next_order_id_++,
-                                            .side = choices_.draw_chance(50) ? Side::buy : Side::sell,
-                                            .price = test_price,
-                                            .size = Size(1 + static_cast<int64_t>(choices_.draw(100)))};
-    Action action{chain.get_expiry(),
-                  AccountAction{trader.get_account_id(), mutate(operation), draw_stream_position()}};
-    if (choices_.draw_chance(10)) action = mutate(action);
-    chain.submit(chain.sign(trader.account_key, action));
+    std::vector actions{draw_action(trader)};
+    if (chain.get_next_version() <= last_frozen_version) {
+      chain.submit_single_order({encode_action(actions[0]), trader.account_key.get_public_key(), {}, chain.random.generate_bytes<16>()});
+      return;
+    }
+    while (actions.size() < max_bundle_action_count && choices_.draw_chance(40)) actions.push_back(draw_action(trader));
+    chain.submit(chain.sign(trader.account_key, actions, choices_.draw_chance(20)));
   }
 
   void submit_request(uint64_t index, const Operation& operation) {

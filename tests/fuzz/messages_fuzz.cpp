@@ -125,6 +125,12 @@ std::vector<Bytes> make_batch_seeds() {
           encode(single_body, Witnesses(single_body.orders.witnesses))};
 }
 
+std::vector<Bytes> make_unpadded_batch_seeds() {
+  const BatchBody body{crypto::seal_bundles(epoch_secret, 1, std::array{crypto::make_test_bundle(0, 3), crypto::make_test_bundle(1)})};
+  const Hashed header(BatchHeader{.sequence = 1, .body = body.compute_digest()});
+  return {encode(UnpaddedBatch(std::make_shared<const Batch>(Batch{header, {}, body})))};
+}
+
 // Each leaf of a request that is under the promise's root must be provable alone, as evidence requires.
 void run_absence_request(ByteView input) {
   const auto request = decode_canonical<PromisedLeaves>(input);
@@ -158,6 +164,7 @@ const Registration registrations[] = {
     {"validator_message", make_decoder_target<ValidatorMessage>()},
     {"verifier_message", make_decoder_target<VerifierMessage>()},
     {"batch", {run_batch, make_batch_seeds}},
+    {"unpadded_batch", {decode_canonical<UnpaddedBatch>, make_unpadded_batch_seeds}},
     {"absence_request", {run_absence_request, make_absence_request_seeds}},
     {"absence_reply", make_decoder_target<AbsenceReply>()},
     {"version_greeting", {run_version_greeting, [] { return std::vector<Bytes>{make_version_greeting()}; }, 2000}},

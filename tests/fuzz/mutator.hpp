@@ -23,8 +23,10 @@ void visit_parts(T& value, Visitor& visitor) {
   const auto visit_all = [&](auto&... parts) { (visit_parts(parts, visitor), ...); };
   if constexpr (std::is_same_v<T, protocol::Batch>) {
     visit_all(value.header, value.signature, value.body);
+  } else if constexpr (std::is_same_v<T, protocol::UnpaddedBatch>) {
+    visit_all(static_cast<protocol::BatchPtr&>(value));
   } else if constexpr (std::is_same_v<T, protocol::BatchBody>) {
-    visit_all(value.orders.entries, value.records, value.envelopes);
+    visit_all(value.orders.entries, value.orders.entries.has_bundles, value.records, value.envelopes);
   } else if constexpr (std::is_same_v<T, protocol::Witnesses>) {
     visit_all(value.items, value.hash);
   } else if constexpr (std::is_base_of_v<protocol::Block, T>) {
@@ -36,7 +38,7 @@ void visit_parts(T& value, Visitor& visitor) {
   } else if constexpr (std::is_same_v<T, protocol::AccountUpdate>) {
     visit_all(value.account, value.height, value.is_registered, value.previous_height, value.salt, value.outcomes,
               value.events, value.balance, value.positions, value.first_note_index, value.stealth_addresses,
-              value.withdrawals, value.first_fill_number);
+              value.withdrawals, value.first_fill_number, value.is_compact);
   } else if constexpr (std::is_same_v<T, protocol::OracleReport>) {
     visit_all(value.time_ms, value.prices);
   } else if constexpr (std::is_same_v<T, protocol::PublicResult>) {
@@ -141,8 +143,12 @@ struct DigestUpdater {
     if constexpr (is_instance<T, protocol::Hashed>) {
       value.hash = crypto::hash_encoded(T::tag, value);
     } else if constexpr (std::is_same_v<T, protocol::Batch>) {
+      value.body.orders.entries.layout.reset();
       value.header.body = value.body.compute_digest();
       (*this)(value.header);
+    } else if constexpr (std::is_same_v<T, protocol::Witnesses>) {
+      if (value.layout && value.layout->count_slots() == value.items.size()) return;
+      value.layout = std::make_shared<crypto::PaddingLayout>(crypto::PaddingLayout{{}, Bytes(value.items.size(), 1)});
     }
   }
 };

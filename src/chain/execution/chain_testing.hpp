@@ -40,6 +40,9 @@ class ExecutedChain : public TestChain {
     run_to_next_epoch();
   }
 
+  ProtocolVersion get_next_version() const {
+    return state.get_next_epoch() ? state.get_next_epoch()->version : state.get_committee()->get_version();
+  }
   Expiry get_expiry() const { return {state.get_height() + default_expiry_blocks, UINT64_MAX}; }
 
   crypto::SignedBundle sign(const crypto::SigningKey& key, std::span<const Action> actions, bool is_atomic = false) {
@@ -56,8 +59,12 @@ class ExecutedChain : public TestChain {
     if (submitted_epochs_.insert(get_epoch()).second) random.generate_bytes<32>();
     if (get_next_version() > last_frozen_version)
       return orders.emplace_back(crypto::attach_proofs(chain_id, bundle))->fingerprint.commitment;
-    single_orders_.push_back(convert_to_single_order(bundle));
-    return crypto::compute_commitment(chain_id, bundle.salt, bundle.signer, single_orders_.back().action);
+    return submit_single_order(convert_to_single_order(bundle));
+  }
+  // For a block of a frozen version.
+  OrderId submit_single_order(const crypto::SignedAction& order) {
+    single_orders_.push_back(order);
+    return crypto::compute_commitment(chain_id, order.salt, order.signer, order.action);
   }
   OrderId submit(const crypto::TraderKeys& trader, const AccountOperation& operation) {
     return submit(sign(trader.account_key, {get_expiry(), AccountAction{trader.get_account_id(), operation}}));
@@ -202,10 +209,6 @@ class ExecutedChain : public TestChain {
   StateProofsPtr state_proofs;  // of the last block
 
  private:
-  ProtocolVersion get_next_version() const {
-    return state.get_next_epoch() ? state.get_next_epoch()->version : state.get_committee()->get_version();
-  }
-
   void add_validator_records() {
     const auto pending = state.get_pending_epoch();
     const bool is_unknown_to_dealer = dealer_version <= last_frozen_version &&
