@@ -80,7 +80,8 @@ class ChainDriver {
                                                   .side = choices_.draw_chance(50) ? Side::buy : Side::sell,
                                                   .price = test_price,
                                                   .size = Size(1 + static_cast<int64_t>(choices_.draw(100)))};
-    const Action action{chain.get_expiry(), AccountAction{trader.get_account_id(), mutate(operation), draw_stream_position()}};
+    const Action action{chain.get_expiry(),
+                        AccountAction{trader.get_account_id(), mutate(operation), draw_stream_position()}};
     return choices_.draw_chance(10) ? mutate(action) : action;
   }
 
@@ -88,7 +89,8 @@ class ChainDriver {
     const crypto::TraderKeys& trader = traders_[choices_.draw(trader_count)];
     std::vector actions{draw_action(trader)};
     if (chain.get_next_version() <= last_frozen_version) {
-      chain.submit_single_order({encode_action(actions[0]), trader.account_key.get_public_key(), {}, chain.random.generate_bytes<16>()});
+      chain.submit_single_order(
+          {encode_action(actions[0]), trader.account_key.get_public_key(), {}, chain.random.generate_bytes<16>()});
       return;
     }
     while (actions.size() < max_bundle_action_count && choices_.draw_chance(40)) actions.push_back(draw_action(trader));

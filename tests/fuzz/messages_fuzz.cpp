@@ -126,7 +126,8 @@ std::vector<Bytes> make_batch_seeds() {
 }
 
 std::vector<Bytes> make_unpadded_batch_seeds() {
-  const BatchBody body{crypto::seal_bundles(epoch_secret, 1, std::array{crypto::make_test_bundle(0, 3), crypto::make_test_bundle(1)})};
+  const BatchBody body{
+      crypto::seal_bundles(epoch_secret, 1, std::array{crypto::make_test_bundle(0, 3), crypto::make_test_bundle(1)})};
   const Hashed header(BatchHeader{.sequence = 1, .body = body.compute_digest()});
   return {encode(UnpaddedBatch(std::make_shared<const Batch>(Batch{header, {}, body})))};
 }
