@@ -31,5 +31,37 @@ TEST_F(StalledDiskTest, DirectAndLightClientsMoveBeforeAnOrderExpires) {
   }
 }
 
+// C64: see journal/bugs/c64-only-reachable-validator-lags.md.
+TEST_F(StalledDiskTest, LaggingValidatorKeepsTheDirectClientThatReachesNoOther) {
+  constexpr HostId connected_host = 40;
+  constexpr HostId restricted_host = 41;
+  start({.stakes_usd = std::vector<uint64_t>(7, 10'000), .epoch_blocks = 10'000});
+  for (HostId validator = 1; validator < cluster->hosts.size(); ++validator)
+    cluster->fabric.cut_link(restricted_host, validator);
+  LoadGenerator connected_trader(*cluster, connected_host, 0);
+  LoadGenerator restricted_trader(*cluster, restricted_host, 0);
+  const std::array generators{&connected_trader, &restricted_trader};
+  ASSERT_TRUE(wait_until([&] { return std::ranges::all_of(generators, &LoadGenerator::is_registered); }));
+  for (LoadGenerator* generator : generators) generator->set_rate(200);
+  run_for(2s);
+  std::set<HostId> disconnected_hosts;
+  cluster->fabric.edit_conditions(0).filter = [&](HostId receiver, uint16_t /*server_port*/, net::SharedFrame frame) {
+    if (receiver >= connected_host &&
+        std::holds_alternative<protocol::Disconnect>(decode<protocol::ValidatorMessage>(*frame).value()))
+      disconnected_hosts.insert(receiver);
+    return frame;
+  };
+  get_host(0).conditions.disk_latency = 200ms;
+  run_for(3s);
+  for (LoadGenerator* generator : generators) generator->set_rate(0);
+  ASSERT_TRUE(wait_until([&] { return std::ranges::none_of(generators, &LoadGenerator::get_unresolved_count); }));
+
+  EXPECT_THAT(disconnected_hosts, testing::ElementsAre(connected_host));
+  // With no other source of heights, a few expiries are estimated too low.
+  const std::vector<LoadRecord>& records = restricted_trader.get_records();
+  const auto saved_count = std::ranges::count_if(records, [](auto& record) { return record.finality_delay.has_value(); });
+  EXPECT_GT(saved_count, 0.99 * records.size());
+}
+
 }  // namespace
 }  // namespace tuvalo::sim

@@ -42,6 +42,15 @@ export class LeaderLinks {
     return entry?.isLoggedIn === true && !entry.link.isClosed ? entry.link : undefined;
   }
 
+  /** Whether the last attempts have failed for a quorum of validators other than `ingress`. */
+  isQuorumUnreachable(ingress: number): boolean {
+    const indexes = new Set<number>();
+    for (const [validator, { isLoggedIn, failureCount }] of this.entries) {
+      if (validator !== ingress && !isLoggedIn && failureCount > 0) indexes.add(validator);
+    }
+    return this.context.verifier.getCommittee().exceedsThirds(indexes, 2);
+  }
+
   /** Opens, keeps alive and closes links. None is opened to `ingress`, which the session is connected to. */
   maintainLinks(ingress: number, timeoutMs: number): void {
     const committee = this.context.verifier.getCommittee();

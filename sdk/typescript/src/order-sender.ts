@@ -51,6 +51,7 @@ export class OrderSender {
   private timer: NodeJS.Timeout | undefined;
   private rateWindow = { startMs: -Infinity, orderCount: 0 };
   private busyEndTimeMs = -Infinity;
+  private isQuorumUnreachable = false;
   private lightEndTimeMs = -Infinity;
   private lastCreditDecline = { leader: -1, timeMs: -Infinity };
 
@@ -71,7 +72,7 @@ export class OrderSender {
   }
 
   get isDirect(): boolean {
-    return this.isDirectEnabled && performance.now() >= this.lightEndTimeMs && this.router.hasReachableLeaders();
+    return this.isDirectUsable && performance.now() >= this.lightEndTimeMs && this.router.hasReachableLeaders();
   }
 
   /** New actions should wait until then, and share a bundle. */
@@ -131,7 +132,8 @@ export class OrderSender {
       );
       this.promised = undefined;
     }
-    link?.setScheduleSubscription(this.isDirectEnabled);
+    if (validator) this.isQuorumUnreachable = this.links.isQuorumUnreachable(validator.index);
+    link?.setScheduleSubscription(this.isDirectUsable);
     if (!this.isDirectEnabled) this.links.close();
     else if (link && validator) this.links.maintainLinks(validator.index, this.session.scaleTimeout(connectTimeoutMs));
   }
@@ -144,6 +146,11 @@ export class OrderSender {
 
   private get isDirectEnabled(): boolean {
     return this.path === "direct" || (this.path === "automatic" && performance.now() < this.busyEndTimeMs);
+  }
+
+  /** A lagging validator disconnects the subscribers of its schedule, so they must be able to reach another. */
+  private get isDirectUsable(): boolean {
+    return this.isDirectEnabled && !this.isQuorumUnreachable;
   }
 
   private findLink(leader: number): ValidatorLink | undefined {

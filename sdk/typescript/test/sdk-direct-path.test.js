@@ -172,3 +172,23 @@ test("orders are pre-confirmed while a leader is paused", async (context) => {
   const order = await makeOrder(trader, "buy", { timeInForce: "ioc" });
   await runWithSignal(devnet, 2, "SIGSTOP", () => checkPreconfirmedOrders(trader, order, 100));
 });
+
+test("C64: a trader that reaches one validator ends its subscription to the schedule until it reaches more", async (context) => {
+  const { client_address: reachableAddress } = (await devnet.readNodes()).validators[0];
+  let isConnectRefused = true;
+  let hasLeaderSchedule;
+  const recordSubscription = (frame) => {
+    hasLeaderSchedule = decode(TraderMessage, frame).hasLeaderSchedule ?? hasLeaderSchedule;
+    return true;
+  };
+  const openRecordedTransport = interceptMessages((message) => message, recordSubscription);
+  const openTransport = (options) =>
+    isConnectRefused && options.address !== reachableAddress
+      ? Promise.reject(new Error("refused by the test"))
+      : openRecordedTransport(options);
+  const trader = await connectTrader(context, devnet, keys, { promisePath: "direct", openTransport });
+  await waitUntil("the subscription has ended", () => hasLeaderSchedule === false);
+  await checkPreconfirmedOrders(trader, await makeOrder(trader, "buy", { timeInForce: "ioc" }), 5);
+  isConnectRefused = false;
+  await waitUntil("the path is direct", () => hasLeaderSchedule && trader.getStatus().promisePath === "direct");
+});

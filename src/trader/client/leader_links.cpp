@@ -41,9 +41,11 @@ void LeaderLinks::poll(const Link* primary, bool is_busy, Duration connect_timeo
   std::erase_if(links_, [&](const auto& entry) {
     return entry.first == primary->get_validator() || committee->find_validator(entry.first) == nullptr;
   });
+  protocol::Stake unreachable_stake;
   for (const protocol::ValidatorInfo& validator : committee->get_validators()) {
     if (validator.index == primary->get_validator()) continue;
     Entry& entry = links_[validator.index];
+    if (entry.failure_count > 0) unreachable_stake += committee->get_stake(validator.index);
     if (!entry.link && now >= entry.next_open_time) {
       entry.link = Link::open(context_, listener_, validator, false, connect_timeout * (1 << entry.failure_count));
       entry.probe_time = now;
@@ -52,6 +54,7 @@ void LeaderLinks::poll(const Link* primary, bool is_busy, Duration connect_timeo
     entry.link->log_in_next_accounts(is_busy);
     if (now - entry.probe_time >= keepalive_interval) probe_link(entry);
   }
+  is_quorum_unreachable_ = committee->is_reached(protocol::Threshold::quorum, unreachable_stake);
 }
 
 void LeaderLinks::probe_link(Entry& entry) {

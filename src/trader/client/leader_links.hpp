@@ -14,6 +14,9 @@ class LeaderLinks {
 
   // Whether the client is to use the direct path, by its options and its recent rate.
   bool is_enabled() const;
+  // Whether is_enabled(), and the links to a quorum have not all failed. Only then is the schedule subscribed to,
+  // because a lagging validator disconnects its subscribers, and they must be able to reach one that does not lag.
+  bool is_usable() const { return is_enabled() && !is_quorum_unreachable_; }
   void on_orders_sent(size_t order_count);
   // Opens, logs in, keeps alive and closes links. `primary` may be null.
   void poll(const Link* primary, bool is_busy, Duration connect_timeout);
@@ -49,6 +52,7 @@ class LeaderLinks {
   Context& context_;
   LinkListener& listener_;
   std::map<protocol::ValidatorIndex, Entry> links_;
+  bool is_quorum_unreachable_ = false;
   Instant next_poll_time_ = Instant::min();
   std::optional<Instant> frame_time_;
   Instant window_start_time_;

@@ -88,7 +88,7 @@ Demand Session::get_demand() {
           is_primary_stalled_ || state_ == ClientState::connecting,
           status_time_,
           stall_time_,
-          leader_links_.is_enabled() ? std::optional(block_interval_) : std::nullopt,
+          leader_links_.is_usable() ? std::optional(block_interval_) : std::nullopt,
           leader_links_.get_frame_time()};
 }
 
@@ -109,7 +109,7 @@ void Session::poll() {
   sign_bundles();
   send_orders();
   if (Link* primary = connector_.get_primary()) {
-    primary->set_schedule_subscription(leader_links_.is_enabled());
+    primary->set_schedule_subscription(leader_links_.is_usable());
     if (has_markets_subscription_) primary->subscribe_to_markets();
     send_remaining_logins(*primary);
     if (primary->has_all_logins()) {

@@ -42,7 +42,7 @@ Result<> Session::prepare_sealer(protocol::Epoch epoch) {
 }
 
 bool Session::uses_direct_path() const {
-  return leader_links_.is_enabled() && context_.get_now() >= light_end_time_ && router_.has_reachable_leaders();
+  return leader_links_.is_usable() && context_.get_now() >= light_end_time_ && router_.has_reachable_leaders();
 }
 
 Link* Session::find_leader_link(protocol::ValidatorIndex validator) const {
