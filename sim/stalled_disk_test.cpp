@@ -59,8 +59,32 @@ TEST_F(StalledDiskTest, LaggingValidatorKeepsTheDirectClientThatReachesNoOther) 
   EXPECT_THAT(disconnected_hosts, testing::ElementsAre(connected_host));
   // With no other source of heights, a few expiries are estimated too low.
   const std::vector<LoadRecord>& records = restricted_trader.get_records();
-  const auto saved_count = std::ranges::count_if(records, [](auto& record) { return record.finality_delay.has_value(); });
+  const auto saved_count =
+      std::ranges::count_if(records, [](auto& record) { return record.finality_delay.has_value(); });
   EXPECT_GT(saved_count, 0.99 * records.size());
+}
+
+// C65: see journal/bugs/c65-late-outcomes-keep-a-refusing-validator.md.
+TEST_F(StalledDiskTest, LightClientLeavesARefusingValidatorWhoseOutcomesStillArrive) {
+  start({.stakes_usd = std::vector<uint64_t>(7, 10'000), .epoch_blocks = 10'000});
+  LoadGenerator light_trader(*cluster, 40, 0);
+  ASSERT_TRUE(wait_until([&] { return light_trader.is_registered(); }));
+  light_trader.set_rate(15);
+  run_for(1s);
+  get_host(0).conditions.compute_latency = 150ms;
+  run_for(7s);
+  light_trader.set_rate(0);
+  ASSERT_TRUE(wait_until([&] { return light_trader.get_unresolved_count() == 0; }));
+
+  Duration max_streak{};
+  std::optional<Instant> streak_start_time;
+  for (const LoadRecord& record : light_trader.get_records()) {
+    streak_start_time = record.is_refused ? std::optional(streak_start_time.value_or(record.send_time)) : std::nullopt;
+    if (streak_start_time) max_streak = std::max(max_streak, record.send_time - *streak_start_time);
+  }
+  // In virtual time. docs/sdk.md promises a move after 1 s of refusals.
+  EXPECT_GT(max_streak / 1ms, 500);
+  EXPECT_LT(max_streak / 1ms, 1200);
 }
 
 }  // namespace

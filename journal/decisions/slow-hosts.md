@@ -59,6 +59,6 @@ The next set had no validator as slow, so **the runs do not show that the rule e
 ## What is left
 
 - A validator whose link stalls while its execution keeps up still has clients. Leaders carry 5-10% of all orders, we suppose mostly theirs.
-- In about half of the runs without the third rule, 0.0001% to 0.2% of the orders were dropped without a promise, on load hosts where a client had just left such a validator. Release 0.5.0 had the same. The cause is not traced.
+- In about half of the runs without the third rule, 0.0001% to 0.2% of the orders were dropped without a promise, on load hosts where a client had just left such a validator. Release 0.5.0 had the same. [C65](../bugs/c65-late-outcomes-keep-a-refusing-validator.md) has the likely cause.
 - Slow validators still check proofs, so with verifier hosts they will delay verdicts.
 - Killing each of 21 validators once, at 150,000/s and before the third rule, left gaps of 88-183 ms, with a median of 131. The longest wait for a promise at a kill was 50 ms in the median, and 0.5% of the run was refused.

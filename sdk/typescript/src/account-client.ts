@@ -75,8 +75,10 @@ export class AccountClient implements SessionHandler {
     private readonly listener: AccountListener,
   ) {
     this.session = new Session(context, this);
-    this.tracker = new OrderTracker(resumeAfter ?? 0n, (state) =>
-      state === "saved" ? this.session.answers.onSaved() : this.session.answers.onDrop(this.session.activeTimeMs),
+    this.tracker = new OrderTracker(resumeAfter ?? 0n, (state, isPreconfirmed) =>
+      state === "saved"
+        ? this.session.answers.onSaved(isPreconfirmed)
+        : this.session.answers.onDrop(this.session.activeTimeMs),
     );
     const { stream } = this.tracker;
     this.queue = new BundleQueue(new BundleSigner(context, this.session, stream), stream, {

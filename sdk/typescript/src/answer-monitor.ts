@@ -61,8 +61,10 @@ export class AnswerMonitor {
     this.refusals = extendStreak(this.refusals, nowMs);
   }
 
-  onSaved(): void {
-    this.refusals = this.drops = undefined;
+  /** The outcome of a pre-confirmed order does not end a streak of refusals, because it may have been admitted long ago. */
+  onSaved(isPreconfirmed = false): void {
+    if (!isPreconfirmed) this.refusals = undefined;
+    this.drops = undefined;
   }
 
   /** No validator has answered a probe. */

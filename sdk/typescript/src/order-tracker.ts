@@ -32,7 +32,7 @@ export class OrderTracker {
   /** `onEnd` is not called for the drop of a refused order. */
   constructor(
     public deliveredHeight: bigint,
-    private readonly onEnd: (state: "saved" | "dropped") => void,
+    private readonly onEnd: (state: "saved" | "dropped", isPreconfirmed?: boolean) => void,
   ) {}
 
   get hasGap(): boolean {
@@ -146,7 +146,7 @@ export class OrderTracker {
       const signed = bundle.orders[entry.index] as SignedOrder;
       if (signed.order.isFinal) continue;
       this.stream.recordOutcome(signed, refusal?.reason);
-      this.onEnd("saved");
+      this.onEnd("saved", bundle.state !== "sent" && bundle.state !== "refused");
       if (bundle.state !== "included") this.markIncluded(bundle);
       this.resolveOrder(signed, bundle, {
         state: "saved",

@@ -129,6 +129,14 @@ test("a validator counts as overloaded after 200 ms of refusals, and until 200 m
   assert.equal(monitor.refusalStreakMs, 0);
 });
 
+test("C65: the outcome of a pre-confirmed order does not end a streak of refusals", () => {
+  const monitor = new AnswerMonitor();
+  monitor.onRefusal(0);
+  monitor.onSaved(true);
+  monitor.onRefusal(1000);
+  assert.equal(monitor.refusalStreakMs, 1000);
+});
+
 test("pre-confirmations delay an unanswered order's timeout once, and refusals for as long as they come", () => {
   const monitor = new AnswerMonitor();
   assert.equal(monitor.getConfirmationStartMs(100), 100);

@@ -52,8 +52,8 @@ void ConnectionMonitor::add_latency_sample(Duration latency, Instant now) {
   latency_time_ = now;
 }
 
-void ConnectionMonitor::on_saved() {
-  first_refusal_time_.reset();
+void ConnectionMonitor::on_saved(bool is_preconfirmed) {
+  if (!is_preconfirmed) first_refusal_time_.reset();
   first_drop_time_.reset();
 }
 

@@ -29,7 +29,8 @@ class ConnectionMonitor {
   void on_preconfirmation(Instant now);
   void add_latency_sample(Duration latency, Instant now);
   void on_refusal(Instant now);
-  void on_saved();
+  // The outcome of a pre-confirmed order does not end a streak of refusals, because it may have been admitted long ago.
+  void on_saved(bool is_preconfirmed);
   // For an order that was not refused.
   void on_drop(Instant now);
   void increase_backoff(Instant now);

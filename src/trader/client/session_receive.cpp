@@ -303,7 +303,7 @@ void Session::report_outcomes(AccountIndex account, const protocol::ResultHeader
   for (const protocol::OrderOutcome& outcome : update.outcomes) {
     const auto [bundle, index] = orders_.find_order(outcome.order_id);
     if (bundle == nullptr || bundle->account != account) continue;
-    monitor_.on_saved();
+    monitor_.on_saved(bundle->is_preconfirmed);
     bundle->has_outcome = true;
     const bool is_ordered = !bundle->orders[index].is_named_cancel && protocol::has_advanced_stream(outcome.refusal);
     context_.accounts[account].actions.record_outcome(bundle->get_sequence(index), !outcome.refusal, is_ordered);
