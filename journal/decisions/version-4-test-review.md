@@ -2,6 +2,7 @@
 
 A second reader (a model), who wrote none of the changes, ran the testers' scripts and compared the removed and changed tests with those of
 release 0.5.0 (`27e3220`). The scripts ran on a loaded machine, on a build from before the fixes of X57 to X60, V49 to V51, V60, O20, O21 and G47.
+[A later review](bundle-test-review.md) covers the changes since.
 
 ## The testers' scripts
 
@@ -9,7 +10,7 @@ Unchanged, 13 of the 18 scripts for release 0.5.0's bugs pass, and 107 of the 11
 
 | Script | Reason | Adapted copy | Successor |
 |---|---|---|---|
-| X55, G45 (two scripts) | Open bugs | | |
+| X55, G45 (two scripts) | Open bugs then. [X55](../bugs/x55-client-order-ids-stall-a-block.md) has since been fixed | | |
 | V47 | The feeder refuses a pointer with an array index | Passes with `symbol_pointer` and two sources | "V47" in `tests/oracle_feeder.test.js` |
 | C19, S7 | The feeder refuses a single source. S7 passes unchanged, but only on that refusal | Both pass with two sources | "C19" and "S7" in `tests/command-files.test.js`; as strict |
 | V9, V10, V12, V13 | `--tls-key` is removed | All pass with consensus keys | `tests/key_rotation.test.js`, and `SetChangeTest.ARotatedValidatorIsAbsentUntilItIsSeenFromVersion3` for V10 |
@@ -36,12 +37,13 @@ the other market's winner, so the end of the fund's payments does not explain th
 | `Version1.ExhaustedBudgets` and `Cascade` | Deleted, so nothing reached the old rules' limits on a block's work | `FrozenRules` has both and a gap of 30,000 bankruptcies, on versions 1 to 3. Release 0.5.0 computed the digests |
 | `Insurance.WriteOffsBetweenDeleveragingTrades*` | Their successors had one write-off | `InheritedWriteOffs` has at least four, and expects the exact fund and bad debt |
 | `Property.EngineAgreesWithModel` | While a mark lagged, it compared only a part of a view | It compares the whole view with the model at the reports, also at the end of each block. It reaches no bad debt, since only a migration can cause any |
+| X34's test in `Containment`, and X40's three in `Deficit` | They allowed the paused market's short to lose | They expect its exact equity, with no loss |
 
 ## Tests and checkers that remain weaker
 
 | Test or checker | Reason |
 |---|---|
-| `tuvalo check` on an upgraded chain | A wrong result or missing update was inconclusive. It is [now a violation](audit-of-upgraded-chains.md), but the node's own exchange recomputes it |
+| `tuvalo check` on an upgraded chain | A wrong result or missing update was inconclusive. It is [now a violation](audit-of-upgraded-chains.md), but the node's own exchange recomputes it, and two checks are off |
 | The audit's independence | It now shares types and their encoding with the node, and its model with the exchange's property test. Two independent models became one |
 | The rules of versions 1 to 3 | Their directed and random tests gave way to 790 recorded blocks, and the three scenarios of `FrozenRules` |
 | A validator with a retired key, in `key_rotation.test.js` | It requires a degraded status and a peer's log line. The status no longer has to name the validator and the remedy, nor that node to serve state |

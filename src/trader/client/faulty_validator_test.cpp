@@ -81,6 +81,29 @@ TEST_P(FaultyValidatorTest, OnlyMoreThanAThirdOfStakeCanCallTheAccountUnknown) {
   EXPECT_THAT(read_account().error().message, HasSubstr("unknown_account"));
 }
 
+TEST_P(FaultyValidatorTest, AForgedMarketIsRejected) {
+  intercept_messages<protocol::MarketsReply>(chain, max_faulty_count, [](protocol::MarketsReply& reply) {
+    reply.markets.value().parameters.at(0).name = "FORGED";
+    return true;
+  });
+  EXPECT_EQ(read_markets().value().markets.at(0).parameters.name, "BTCUSDC");
+}
+
+TEST_P(FaultyValidatorTest, AForgedPriceIsRejected) {
+  intercept_messages<protocol::MarketsReply>(chain, max_faulty_count, [](protocol::MarketsReply& reply) {
+    reply.markets.value().statuses.at(0).oracle_price = protocol::Price(9);
+    return true;
+  });
+  for (const size_t market_count : {120, 1}) {
+    chain.markets.resize(market_count);
+    make_update();
+    chain.loop.run_for(10ms);
+    const protocol::MarketsSnapshot snapshot = read_markets().value();
+    EXPECT_EQ(snapshot.markets.size(), market_count);
+    EXPECT_EQ(snapshot.markets.at(0).status.oracle_price, protocol::Price(0));
+  }
+}
+
 TEST_P(FaultyValidatorTest, AForgedMarketThatComesLateIsRejected) {
   ASSERT_TRUE(read_account());
   for (size_t index = 1; index < GetParam(); ++index) chain.loop.server_delays[ScriptedChain::get_port(index)] = 60ms;

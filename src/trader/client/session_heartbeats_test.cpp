@@ -123,6 +123,30 @@ TEST_F(HeartbeatTest, AnIdleClientLeavesASilentValidatorAndThenNeedsOnlyTheNext)
   EXPECT_EQ(statement_count, 0);
 }
 
+TEST_F(HeartbeatTest, OnlyAnOrderWhoseOutcomeIsOverdueCausesAStatusRequest) {
+  size_t status_count = 0;
+  intercept_messages<protocol::Status>(chain, 1, [&](const auto& /*status*/) { return ++status_count > 0; });
+  for (const bool is_overdue : {false, true}) {
+    // The order follows a periodic request for the age by 1.5 s, so the next one is not due.
+    status_count = 0;
+    ASSERT_TRUE(chain.loop.run_until([&] { return status_count > 0; }, 10s));
+    chain.loop.run_for(1500ms);
+    status_count = 0;
+    chain.is_losing_batches = is_overdue;
+    trader.submit(account, 1, {.expiry_blocks = 30});
+    // The outcome itself causes a request for the age, so the count ends with it.
+    EXPECT_NE(chain.loop.run_until([&] { return trader.saved == trader.submitted; }, 200ms), is_overdue);
+    EXPECT_EQ(status_count > 0, is_overdue);
+  }
+}
+
+TEST_F(HeartbeatTest, AnOrderToASilentValidatorIsPreconfirmedWithin100Ms) {
+  chain.loop.silent_ports.insert(ScriptedChain::get_port(0));
+  trader.submit(account);
+  chain.loop.run_for(100ms);
+  EXPECT_EQ(trader.preconfirmed, trader.submitted);
+}
+
 TEST_F(HeartbeatTest, AnIdleClientReportsAHaltAndAccusesNobodyAfterIt) {
   chain.is_halted = true;
   chain.loop.run_for(2s);
@@ -394,6 +418,22 @@ TEST_F(HeartbeatTest, ForgedMarketsAreRejected) {
     EXPECT_EQ(encode(read_markets(other).value().markets), encode(chain.markets));
     EXPECT_THAT(other.errors, testing::Contains(HasSubstr("the markets do not match")));
   }
+}
+
+TEST_F(HeartbeatTest, OutdatedMarketsAreNotReturnedInAHaltWithOneValidatorLeft) {
+  std::optional<protocol::ProvenMarkets> outdated;
+  intercept_messages<protocol::MarketsReply>(chain, 1, [&](protocol::MarketsReply& reply) {
+    if (!outdated) outdated = reply.markets;
+    reply.markets = outdated;
+    return true;
+  });
+  ASSERT_TRUE(read_markets(trader));
+  silence_other_validators();
+  chain.is_halted = true;
+  chain.markets[0].status.oracle_price = protocol::Price(9);
+  for (uint64_t count = 0; count <= protocol::max_expiry_blocks; ++count) make_update();
+  chain.loop.run_for(3s);
+  EXPECT_FALSE(read_markets(trader));
 }
 
 TEST_F(HeartbeatTest, ChangedMarketsArePushedAlsoAfterAMoveAndParametersOnlyWhenTheyChange) {

@@ -63,16 +63,20 @@ struct SlowLinkTest : testing::Test, net::Loop, net::Network {
       on_connect(std::make_shared<ReceivingConnection>(connection.value(), chain.loop));
     });
   }
+
+  void expect_read_to_succeed(const protocol::AccountId& account) {
+    std::optional<bool> has_succeeded;
+    trader.client->read_account(account, [&](const auto& snapshot) { has_succeeded = snapshot.has_value(); });
+    ASSERT_TRUE(chain.loop.run_until([&] { return has_succeeded.has_value(); }));
+    EXPECT_EQ(has_succeeded, true);
+    EXPECT_THAT(trader.errors, testing::IsEmpty());
+  }
 };
 
 TEST_F(SlowLinkTest, AReadWaitsForAReplyThatIsArriving) {
   const protocol::AccountId account = trader.add_account({make_test_key(0)});
   delay_messages<protocol::AccountReply>(3s);
-  std::optional<bool> has_succeeded;
-  trader.client->read_account(account, [&](const auto& snapshot) { has_succeeded = snapshot.has_value(); });
-  ASSERT_TRUE(chain.loop.run_until([&] { return has_succeeded.has_value(); }));
-  EXPECT_EQ(has_succeeded, true);
-  EXPECT_THAT(trader.errors, testing::IsEmpty());
+  expect_read_to_succeed(account);
 }
 
 TEST_F(SlowLinkTest, AReadWaitsForAProofThatIsArriving) {
@@ -80,11 +84,7 @@ TEST_F(SlowLinkTest, AReadWaitsForAProofThatIsArriving) {
   const protocol::AccountId account = trader.add_account({make_test_key(0)});
   chain.loop.run_for(1s);
   delay_messages<protocol::ProofReply>(3s);
-  std::optional<bool> has_succeeded;
-  trader.client->read_account(account, [&](const auto& snapshot) { has_succeeded = snapshot.has_value(); });
-  ASSERT_TRUE(chain.loop.run_until([&] { return has_succeeded.has_value(); }));
-  EXPECT_EQ(has_succeeded, true);
-  EXPECT_THAT(trader.errors, testing::IsEmpty());
+  expect_read_to_succeed(account);
 }
 
 TEST_F(SlowLinkTest, AnOrderThatFollowsASlowReadExecutes) {

@@ -477,8 +477,9 @@ TEST_F(IngressTest, ClosingTheReservationHandsOverEveryPromiseAndEndsThem) {
 TEST_F(IngressTest, PromisesNoOrderThatIsExpiredOrOfAnotherAccount) {
   RawTrader other(chain, 1);
   trader.log_in();
-  trader.send(PromiseRequest{{trader.prove(trader.sign(PlaceOrder{}, 0)), {other.sign(), {}}}});
+  trader.send(PromiseRequest{{trader.prove(trader.sign(PlaceOrder{}, 0)), other.prove(other.sign())}});
   EXPECT_THAT(trader.collect<Preconfirmation>(), IsEmpty());
+  EXPECT_THAT(trader.collect<Disconnect>(), IsEmpty());
 }
 
 TEST_F(IngressTest, PromisesNoOrderThatExpiresBelowItsBlock) {
