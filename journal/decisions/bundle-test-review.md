@@ -50,6 +50,7 @@ One pinned state hash, of the cascade trace, changed with the stored ranges of m
 |---|---|---|
 | `IngressTest.PromisesNoOrderThatIsExpiredOrOfAnotherAccount` | It was vacuous: the other account's bundle had no proof, so the message was malformed | Both bundles are well formed, and the connection must stay open |
 | `FaultyValidatorTest.AHaltWithOneValidatorLeftGivesTheLastConfirmedState` | That outdated markets are not returned | `HeartbeatTest.OutdatedMarketsAreNotReturnedInAHaltWithOneValidatorLeft` replays a valid proof that is 41 blocks old |
+| The TypeScript SDK's reads by votes (K13, C5, C37, C39, C40) | They moved to `readAccountWithUsedIds`, so no test had `readAccount` list more orders than a heartbeat proves | `sdk-reads` reads 129 orders past a forged copy |
 
 ## What remains weaker
 
@@ -59,7 +60,6 @@ One pinned state hash, of the cascade trace, changed with the stored ranges of m
 | `tuvalo check` on a chain that began before version 4 | It does not check that the fund never pays, or that deleveraging is timely, even long after the upgrade. Either finding used to fail `--strict` as inconclusive |
 | The priority of a pre-confirmation | `PriorityTest` and the tests of held promises now check `sequenced`. A program that still acts on the first event can be overtaken by an earlier leader's orders |
 | A batch's padding | Any bytes pass, where a change of any byte used to invalidate an order. Only the digest covers them |
-| The TypeScript SDK's reads by votes (K13, C5, C37, C39, C40) | They now call `readAccountWithUsedIds`. No test reads more than 128 orders with `readAccount`, which falls back to votes |
 | A silent validator, with many clients in a process | One client is tested, where there were 20 |
 
 ## The promises
@@ -76,4 +76,4 @@ One pinned state hash, of the cascade trace, changed with the stored ranges of m
 Of 28 pairs of similar lines, one was folded: the read in two `SlowLinkTest` tests. Three pair live code with `src/chain/frozen`, which must not follow it.
 The others are declarations, imports, or a devnet's start with different options.
 
-The reader ran only `client_test` and `ingress_test`, and did not read most new tests, among them those of the bridge and of pruning.
+The reader ran only `client_test`, `ingress_test` and `sdk-reads.test.js`, and did not read most new tests, among them those of the bridge and of pruning.

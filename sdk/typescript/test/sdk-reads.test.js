@@ -21,6 +21,14 @@ let keys;
 let largeKeys;
 let addresses;
 
+function placeOrders(trader, orderCount) {
+  const placeOrder = async () => {
+    const order = await makeOrder(trader, "buy");
+    await submitUntilSaved(() => trader.placeOrder(order, expiryBlocks));
+  };
+  return Promise.all(Array.from({ length: orderCount }, placeOrder));
+}
+
 before(async (context) => {
   devnet = await Devnet.start("--traders", 2, "--markets", 8, "--observers", 0, "--proof-profile", "none");
   keys = await readKeys(devnet, 0);
@@ -28,11 +36,7 @@ before(async (context) => {
   // With these orders the account's snapshot is long enough for a digest.
   largeKeys = await readKeys(devnet, 1);
   const trader = await connectTrader(context, devnet, largeKeys);
-  const placeOrder = async () => {
-    const order = await makeOrder(trader, "buy");
-    await submitUntilSaved(() => trader.placeOrder(order, expiryBlocks));
-  };
-  await Promise.all(Array.from({ length: 20 }, placeOrder));
+  await placeOrders(trader, 20);
   trader.close();
 });
 after(() => devnet.stop());
@@ -220,4 +224,20 @@ test("C59: a trader that connects in a halt reads while it is between validators
       assert.ok((await trader.readMarkets()).height > 0n);
     }),
   );
+});
+
+// It adds orders to `largeKeys`, so it follows the tests that count them.
+test("a forged copy of more open orders than a heartbeat proves is outvoted", async (context) => {
+  const orderCount = 129;
+  const sender = await connectTrader(context, devnet, largeKeys);
+  const { openOrders } = await sender.readAccount();
+  await placeOrders(sender, orderCount - openOrders.length);
+  let copyCount = 0;
+  const openTransport = interceptMessages((message) =>
+    message.kind === "accountReply" && ++copyCount === 1 ? forgeBalance(message) : message,
+  );
+  const snapshot = await (await connectTrader(context, devnet, largeKeys, { openTransport })).readAccount();
+  assert.notEqual(snapshot.balance, 1n);
+  assert.equal(snapshot.openOrders.length, orderCount);
+  assert.ok(copyCount >= 2);
 });
