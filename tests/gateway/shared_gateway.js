@@ -1,7 +1,7 @@
 // A gateway process that serves the accounts of a directory.
 import { spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdir, readFile, rm, writeFile } from "node:fs/promises";
+import { mkdir, readdir, readFile, readlink, rm, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 
 import { runTuvalo, tuvaloProgram, waitUntil } from "../harness/devnet.js";
@@ -22,8 +22,10 @@ ${extraSettings}`;
     return shared;
   }
 
-  async start() {
-    this.process = spawn(tuvaloProgram, ["gateway", "--config", join(this.directory, "gateway.toml")]);
+  async start({ openFileLimit } = {}) {
+    const command = [tuvaloProgram, "gateway", "--config", join(this.directory, "gateway.toml")];
+    if (openFileLimit) command.unshift("prlimit", `--nofile=${openFileLimit}`);
+    this.process = spawn(command[0], command.slice(1));
     this.exited = once(this.process, "exit");
     this.log = "";
     for (const output of [this.process.stdout, this.process.stderr]) output.on("data", (text) => (this.log += text));
@@ -38,6 +40,11 @@ ${extraSettings}`;
 
   waitForLog(pattern) {
     return waitUntil(`the log matches ${pattern}`, () => this.log.match(pattern));
+  }
+
+  async listOpenFiles() {
+    const directory = `/proc/${this.process.pid}/fd`;
+    return Promise.all((await readdir(directory)).map((name) => readlink(join(directory, name)).catch(() => "")));
   }
 
   getKeyPath(name) {

@@ -145,12 +145,18 @@ StorageResult<> RecordJournal::start_next_file() {
   return file_system_->sync_directory(directory_);
 }
 
+void RecordJournal::close_file() {
+  file_.reset();
+  lock_.reset();
+}
+
 StorageResult<> RecordJournal::reopen_file() {
   if (file_) return {};
   const Path path = directory_ / format_numbered_name(file_number_, records_suffix);
   FilePtr file = TUVALO_TRY(file_system_->open_file(path, OpenMode::existing));
   if (const uint64_t size = TUVALO_TRY(file->get_size()); size != offset_)
     return make_storage_error(ErrorKind::damaged, "{} has {} bytes, expected {}", path.string(), size, offset_);
+  lock_ = TUVALO_TRY(file_system_->lock_directory(directory_));
   file_ = std::move(file);
   return {};
 }

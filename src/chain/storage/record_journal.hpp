@@ -32,10 +32,9 @@ class RecordJournal {
   // Since open() or the last start_compaction().
   uint64_t get_flushed_byte_count() const { return offset_; }
 
-  // For a process with many journals. The caller holds another lock that covers the directory.
-  void release_lock() { lock_.reset(); }
-  // Closes the file until the next write. Call it only when every flushed record is synced.
-  void close_file() { file_.reset(); }
+  // Closes the file and releases the lock until the next write, which fails if another process has opened the journal
+  // meanwhile. Call it only when every flushed record is synced.
+  void close_file();
 
   void append(ByteView record);
   [[nodiscard]] StorageResult<> flush();

@@ -28,6 +28,16 @@ Result<crypto::SigningKey> read_previous_key(const AccountFiles& files) {
   return wallet::get_signer(TUVALO_TRY(wallet::read_key_file(*files.previous_key_file, passphrase_path))).key;
 }
 
+Result<> open_journal(ServedAccount& account, const AccountFiles& files, const wallet::KeyFile& key_file) {
+  const wallet::TradeKey signer = wallet::get_signer(key_file);
+  const Path directory = files.data_directory / "journal";
+  const crypto::SecretKey journal_key =
+      TUVALO_TRY(load_journal_key(directory, signer.key, [&] { return read_previous_key(files); }));
+  return account.service.open(directory, journal_key, account.identity.chain_id, signer.key, signer.account);
+}
+
+void log_failure(const std::string& name, const Error& error) { spdlog::error("account {}: {}", name, error.message); }
+
 // By name, without the extension.
 Result<WriteTimes> list_key_files(const Path& directory) {
   WriteTimes times;
@@ -53,11 +63,10 @@ AccountHost::AccountHost(const Config& config, SharedServices shared, AccountReg
       registry_(registry),
       create_connection_(std::move(create_connection)) {}
 
-Result<ServedAccount*> AccountHost::register_account(const AccountFiles& files, const wallet::KeyFile& key_file,
+Result<ServedAccount*> AccountHost::register_account(const AccountFiles& files, const wallet::KeyFile& key_file, Credentials credentials,
                                                      std::function<void()> on_ready,
                                                      std::function<void(const Error&)> on_failure) {
   std::optional<crypto::ViewerKey> viewer_key = TUVALO_TRY(find_viewer_key(files, key_file));
-  Credentials credentials = TUVALO_TRY(read_or_create_credentials(files.data_directory, files.key_file));
   AccountIdentity identity{
       wallet::get_signer(key_file).account, shared_.connection.get_verifier().get_chain_id(), {}, config_.genesis_file};
   if (std::holds_alternative<crypto::TraderKeys>(key_file)) identity.account_key_file = files.key_file;
@@ -65,19 +74,13 @@ Result<ServedAccount*> AccountHost::register_account(const AccountFiles& files, 
   ServedAccount& account =
       accounts_.emplace_back(shared_, config_, accounts_.size(), std::move(credentials), std::move(identity),
                              std::move(viewer_key), std::move(on_ready), std::move(on_failure));
-  const Result<> added = registry_.add(account);
-  if (added) return &account;
-  accounts_.pop_back();
-  return tl::unexpected(added.error());
+  registry_.add(account);
+  return &account;
 }
 
 Result<> AccountHost::start_account(ServedAccount& account, const AccountFiles& files,
                                     const wallet::KeyFile& key_file) {
-  const wallet::TradeKey signer = wallet::get_signer(key_file);
-  const Path directory = files.data_directory / "journal";
-  const crypto::SecretKey journal_key =
-      TUVALO_TRY(load_journal_key(directory, signer.key, [&] { return read_previous_key(files); }));
-  TUVALO_TRY(account.service.open(directory, journal_key, account.identity.chain_id, signer.key, signer.account));
+  TUVALO_TRY(open_journal(account, files, key_file));
   shared_.loop.post([this, &account] { attach_account(account); });
   return {};
 }
@@ -97,11 +100,14 @@ void AccountHost::attach_account(ServedAccount& account) {
 
 Result<> AccountHost::scan_directory(WorkerPool& pool) {
   const WriteTimes times = TUVALO_TRY(list_key_files(*config_.accounts_directory));
+  // No account opens during the scan, so a name with recorded credentials precedes every duplicate, as in the last run.
+  const std::lock_guard lock(mutex_);
   for (auto next = entries_.begin(); next != entries_.end();) {
     const auto current = next++;
     auto& [name, entry] = *current;
     const auto found = times.find(name);
     if (entry.is_busy || (found != times.end() && found->second == entry.write_time)) continue;
+    if (found == times.end() || entry.account == nullptr) claims_.remove(name);
     if (entry.account != nullptr) {
       close_entry(name, entry);
     } else {
@@ -113,25 +119,40 @@ Result<> AccountHost::scan_directory(WorkerPool& pool) {
     if (!is_new) continue;
     added->second.write_time = write_time;
     added->second.is_busy = true;
-    pool.post([this, added] { open_entry(added->first, added->second); });
+    // open_account() reports the errors of both calls.
+    const Result<Credentials> credentials = read_credentials(find_account_files(config_, name).data_directory);
+    if (credentials && credentials->account) static_cast<void>(claims_.add(name, *credentials));
+    pool.post([this, added] {
+      if (const Result<> opened = open_account(added->first, added->second); !opened) log_failure(added->first, opened.error());
+      added->second.is_busy = false;
+    });
   }
   return {};
 }
 
-void AccountHost::open_entry(const std::string& name, KeyFileEntry& entry) {
-  const auto log_failure = [name](const Error& error) { spdlog::error("account {}: {}", name, error.message); };
-  const auto open_account = [&]() -> Result<> {
-    const AccountFiles files = find_account_files(config_, name);
-    const wallet::KeyFile key_file = TUVALO_TRY(wallet::read_key_file(files.key_file, *files.passphrase_file));
-    entry.account = TUVALO_TRY(
-        register_account(files, key_file, [name] { spdlog::info("account {} is ready", name); }, log_failure));
-    // The account stays registered, so that its requests get the cause.
-    if (const Result<> started = start_account(*entry.account, files, key_file); !started)
-      shared_.loop.post([account = entry.account, started] { account->service.fail(started.error()); });
-    return {};
-  };
-  if (const Result<> opened = open_account(); !opened) log_failure(opened.error());
-  entry.is_busy = false;
+Result<> AccountHost::open_account(const std::string& name, KeyFileEntry& entry) {
+  const AccountFiles files = find_account_files(config_, name);
+  const wallet::KeyFile key_file = TUVALO_TRY(wallet::read_key_file(files.key_file, *files.passphrase_file));
+  Credentials credentials = TUVALO_TRY(read_or_create_credentials(files.data_directory, files.key_file));
+  const std::optional<std::string> recorded_account =
+      std::exchange(credentials.account, crypto::format_account_id(wallet::get_signer(key_file).account));
+  if (recorded_account && recorded_account != credentials.account) {
+    return make_error("the credentials in {} belong to another account than {}; use another name, or move that directory away",
+                      files.data_directory.string(), files.key_file.string());
+  }
+  std::unique_lock lock(mutex_);
+  TUVALO_TRY(claims_.add(name, credentials));
+  lock.unlock();
+  entry.account = TUVALO_TRY(register_account(
+      files, key_file, credentials, [name] { spdlog::info("account {} is ready", name); }, std::bind_front(log_failure, name)));
+  // An older journal first shows whether the key file is for its account.
+  Result<> opened = open_journal(*entry.account, files, key_file);
+  if (opened && !recorded_account) opened = replace_credentials(files.data_directory, std::move(credentials));
+  // After an error the account stays registered, so that its requests get the cause.
+  shared_.loop.post([this, account = entry.account, opened] {
+    opened ? attach_account(*account) : account->service.fail(opened.error());
+  });
+  return {};
 }
 
 void AccountHost::close_entry(const std::string& name, KeyFileEntry& entry) {

@@ -1,6 +1,7 @@
 // Opens, attaches and closes the gateway's accounts, and keeps them equal to the key files in `accounts_directory`.
 #pragma once
 
+#include "gateway/account_claims.hpp"
 #include "gateway/served_account.hpp"
 #include "wallet/key_file.hpp"
 
@@ -14,8 +15,9 @@ class AccountHost {
   AccountHost(const Config& config, SharedServices shared, AccountRegistry& registry,
               ConnectionFactory create_connection);
 
-  // Reads the keys and the credentials, and registers the account. The handlers are as in AccountEnvironment.
+  // Reads the viewer key, and registers the account. The handlers are as in AccountEnvironment.
   [[nodiscard]] Result<ServedAccount*> register_account(const AccountFiles& files, const wallet::KeyFile& key_file,
+ Credentials credentials,
                                                         std::function<void()> on_ready,
                                                         std::function<void(const Error&)> on_failure);
   // Opens the journal, and attaches the account to a connection. It blocks on the disk.
@@ -35,7 +37,8 @@ class AccountHost {
     std::atomic<bool> is_busy = false;  // It is being opened or closed, and only that task may use `account`.
   };
 
-  void open_entry(const std::string& name, KeyFileEntry& entry);
+  // Fails if the credentials are recorded for another account, or if another name has them or the account.
+  Result<> open_account(const std::string& name, KeyFileEntry& entry);
   void close_entry(const std::string& name, KeyFileEntry& entry);
   void attach_account(ServedAccount& account);
 
@@ -45,7 +48,8 @@ class AccountHost {
   ConnectionFactory create_connection_;
   std::vector<std::unique_ptr<ChainConnection>> extra_connections_;  // Used on the loop.
   std::map<std::string, KeyFileEntry> entries_;                      // By the account's name.
-  std::mutex mutex_;                                                 // Guards `accounts_`.
+  std::mutex mutex_;                                                 // Guards the members below.
+  AccountClaims claims_;
   std::deque<ServedAccount> accounts_;
 };
 

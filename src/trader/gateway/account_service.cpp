@@ -54,7 +54,6 @@ Result<> AccountService::open(const Path& journal_directory, const crypto::Secre
   key_ = key;
   account_ = account;
   TUVALO_TRY(open_journal(journal_directory, journal_key, chain_id));
-  if (settings_.is_hosted) journal_.release_lock();
   journal_.compact();
   return {};
 }

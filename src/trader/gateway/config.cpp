@@ -8,6 +8,7 @@ namespace tuvalo::gateway {
 namespace {
 
 constexpr size_t min_credential_length = 32;
+constexpr const char* credentials_file = "credentials.toml";
 constexpr const char* known_validators_file = "validators.toml";
 
 void bind_seeds(launch::TomlSchema& schema, std::vector<net::Address>& seeds) {
@@ -33,6 +34,16 @@ void bind_config(launch::TomlSchema& schema, Config& config) {
   if (!config.accounts_directory) return;
   schema.bind("max_account_action_rate", config.max_account_action_rate, 200, 1'000'000);
   schema.bind("max_account_pending_requests", config.max_account_pending_requests, 1, 1'000'000);
+}
+
+void bind_credentials(launch::TomlSchema& schema, Credentials& credentials) {
+  schema.require("api_key", credentials.api_key);
+  schema.require("api_secret", credentials.api_secret);
+  schema.bind("account", credentials.account);
+}
+
+std::string format_credentials(Credentials credentials) {
+  return launch::format_toml([&](launch::TomlSchema& schema) { bind_credentials(schema, credentials); });
 }
 
 Result<> validate_config(const Config& config) {
@@ -123,25 +134,37 @@ Result<> write_known_validators(const Path& data_directory, std::vector<net::Add
       launch::format_toml([&](launch::TomlSchema& schema) { bind_seeds(schema, addresses); }));
 }
 
+Result<Credentials> read_credentials(const Path& data_directory) {
+  const Path path = data_directory / credentials_file;
+  Credentials credentials;
+  TUVALO_TRY(launch::read_toml_file(
+      path, [&](launch::TomlSchema& schema) { bind_credentials(schema, credentials); }, launch::FileAccess::owner_only));
+  if (std::min(credentials.api_key.size(), credentials.api_secret.size()) < min_credential_length) {
+    return make_error("{}: api_key and api_secret need at least {} characters", path.string(), min_credential_length);
+  }
+  return credentials;
+}
+
+Result<> replace_credentials(const Path& data_directory, Credentials credentials) {
+  const Path path = data_directory / credentials_file;
+  std::error_code error;
+  const Path target = std::filesystem::canonical(path, error);
+  if (error) return make_error("cannot resolve {}: {}", path.string(), error.message());
+  return launch::replace_text_file(target, format_credentials(std::move(credentials)), launch::FileAccess::owner_only);
+}
+
 Result<Credentials> read_or_create_credentials(const Path& data_directory, const Path& key_file) {
-  const Path path = data_directory / "credentials.toml";
-  crypto::RandomSource& random = crypto::get_system_random();
-  Credentials credentials{to_hex(random.generate_bytes<32>()), to_hex(random.generate_bytes<32>())};
-  const auto bind_credentials = [&](launch::TomlSchema& schema) {
-    schema.require("api_key", credentials.api_key);
-    schema.require("api_secret", credentials.api_secret);
-  };
+  const Path path = data_directory / credentials_file;
   if (std::error_code error; !std::filesystem::exists(path, error)) {
     if (const Path target = std::filesystem::read_symlink(path, error); !error) {
       return make_error("{} links to {}, which is missing: restore it, or delete the link to get new credentials",
                         path.string(), target.string());
     }
-    TUVALO_TRY(launch::create_text_file(path, launch::format_toml(bind_credentials), launch::FileAccess::owner_only));
+    crypto::RandomSource& random = crypto::get_system_random();
+    const Credentials created{to_hex(random.generate_bytes<32>()), to_hex(random.generate_bytes<32>())};
+    TUVALO_TRY(launch::create_text_file(path, format_credentials(created), launch::FileAccess::owner_only));
   }
-  TUVALO_TRY(launch::read_toml_file(path, bind_credentials, launch::FileAccess::owner_only));
-  if (std::min(credentials.api_key.size(), credentials.api_secret.size()) < min_credential_length) {
-    return make_error("{}: api_key and api_secret need at least {} characters", path.string(), min_credential_length);
-  }
+  Credentials credentials = TUVALO_TRY(read_credentials(data_directory));
   if (std::error_code error; !std::filesystem::is_symlink(path, error)) {
     if (const Result<> moved = move_behind_link(path, key_file.parent_path()); !moved) {
       return make_error(

@@ -65,7 +65,13 @@ std::string format_config(Config config);
 struct Credentials {
   std::string api_key;
   std::string api_secret;
+  // Recorded when a gateway with accounts_directory first accepts them. It then serves no other account with them.
+  std::optional<std::string> account{};
 };
+
+[[nodiscard]] Result<Credentials> read_credentials(const Path& data_directory);
+// Rewrites the file that credentials.toml links to.
+[[nodiscard]] Result<> replace_credentials(const Path& data_directory, Credentials credentials);
 
 // Reads credentials.toml in `data_directory`, and first creates it with random values if it is missing. It
 // becomes a symbolic link to a file beside `key_file`, so that a copy of the directory holds no secret.

@@ -1,6 +1,7 @@
 #include "gateway/gateway.hpp"
 
 #include <spdlog/spdlog.h>
+#include <sys/resource.h>
 
 #include "gateway/account_host.hpp"
 #include "gateway/market_data_service.hpp"
@@ -124,6 +125,13 @@ class Dispatcher {
   const Clock& clock_;
 };
 
+// The other half of the open files is for the journals, since an account stops if it cannot open its journal.
+size_t get_connection_limit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  return std::min<size_t>(max_connection_count, limit.rlim_cur / 2);
+}
+
 net::HttpServerOptions make_server_options(const Config& config) {
   const auto make_error_response = [](unsigned status, const std::string& cause) {
     const ErrorCode code = status == 504 ? ErrorCode::outcome_unknown : ErrorCode::malformed_parameter;
@@ -134,7 +142,7 @@ net::HttpServerOptions make_server_options(const Config& config) {
   return {.address = config.listen,
           .thread_count = std::clamp<size_t>(net::get_available_core_count() / 2, 2, max_http_thread_count),
           .priority = net::Priority::latency_critical,
-          .max_connection_count = max_connection_count,
+          .max_connection_count = get_connection_limit(),
           .max_header_bytes = max_body_bytes,
           .max_body_bytes = max_body_bytes,
           .make_error_response = make_error_response};
@@ -168,15 +176,16 @@ class Gateway {
 
   Result<> serve(const std::optional<wallet::KeyFile>& key_file) {
     if (key_file) {
+      Credentials credentials = TUVALO_TRY(read_or_create_credentials(config_.data_directory, *config_.key_file));
       only_account_ = TUVALO_TRY(host_.register_account(
-          get_account_files(config_), *key_file, [this] { start_answering(); },
+          get_account_files(config_), *key_file, std::move(credentials), [this] { start_answering(); },
           [this](const Error& error) { fail(error); }));
       router_.set_only_account(*only_account_);
     }
     server_ = TUVALO_TRY(net::start_http_server(
         make_server_options(config_),
         std::bind_front(&Dispatcher::handle, Dispatcher(options_, router_, streams_, runtime_.get_clock()))));
-    // The lock of this journal also covers the accounts' journals.
+    // The lock of this journal keeps a second gateway out of the data directory.
     TUVALO_TRY(market_data_.start(config_.data_directory / "markets"));
     connection_.start();
     if (!key_file) return watch_accounts_directory();

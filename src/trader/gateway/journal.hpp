@@ -70,8 +70,7 @@ class Journal {
   // after this call. `on_closed` runs on the loop.
   void start_close(std::optional<Bytes> last_record, Task on_closed);
 
-  // These two leave no file descriptor open while the journal is idle. See storage::RecordJournal.
-  void release_lock() { files_->release_lock(); }
+  // Leaves no file descriptor open while the journal is idle. See storage::RecordJournal.
   // Returns false, and does nothing, unless every record is synced.
   bool close_idle_file();
 

@@ -1,5 +1,7 @@
 #include "gateway/served_account.hpp"
 
+#include "util/assert.hpp"
+
 namespace tuvalo::gateway {
 namespace {
 
@@ -39,22 +41,17 @@ ServedAccount::ServedAccount(const SharedServices& shared, const Config& config,
               make_settings(config)),
       services{{shared.connection, lane.query_runner, shared.market_data}, service, stream, statement, identity} {}
 
-Result<> AccountRegistry::add(ServedAccount& account) {
+void AccountRegistry::add(ServedAccount& account) {
   const crypto::Hash key = hash_api_key(account.credentials.api_key);
   const std::lock_guard lock(mutex_);
-  if (account_ids_.contains(account.identity.account)) return make_error("another key file is for the same account");
-  if (accounts_by_key_.contains(key)) return make_error("another account has the same api_key");
-  if (!account.stream.add_to_hub()) return make_error("another account has the same api_secret");
-  account_ids_.insert(account.identity.account);
-  accounts_by_key_.emplace(key, &account);
+  const bool is_unique = accounts_by_key_.emplace(key, &account).second && account.stream.add_to_hub();
+  TUVALO_ASSERT(is_unique);
   account.is_registered = true;
-  return {};
 }
 
 void AccountRegistry::remove(ServedAccount& account) {
   const std::lock_guard lock(mutex_);
   if (!account.is_registered.exchange(false)) return;
-  account_ids_.erase(account.identity.account);
   accounts_by_key_.erase(hash_api_key(account.credentials.api_key));
   account.stream.remove_from_hub();
 }

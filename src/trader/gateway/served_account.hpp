@@ -52,8 +52,8 @@ struct ServedAccount {
 // Thread-safe.
 class AccountRegistry {
  public:
-  // Fails if another account has the same id, API key or API secret.
-  [[nodiscard]] Result<> add(ServedAccount& account);
+  // No registered account may have the same API key or API secret.
+  void add(ServedAccount& account);
   void remove(ServedAccount& account);
   // Null for an unknown key. The lookup is by a hash, so its duration does not show a key's prefix.
   ServedAccount* find_account(std::optional<std::string_view> api_key) const;
@@ -61,7 +61,6 @@ class AccountRegistry {
  private:
   mutable std::shared_mutex mutex_;
   std::map<crypto::Hash, ServedAccount*> accounts_by_key_;
-  std::set<protocol::AccountId> account_ids_;
 };
 
 }  // namespace tuvalo::gateway
