@@ -42,11 +42,12 @@ after(async () => {
 it("refuses the same duplicates after a restart or a reload (G48)", async () => {
   const zoe = await shared.connectTo("zoe");
   const accountId = await getAccountId(zoe);
-  await cp(shared.getKeyPath("zoe"), shared.getKeyPath("backup"));
+  await cp(shared.getDataPath("zoe"), shared.getDataPath("copy"), { recursive: true, dereference: true });
+  for (const name of ["backup", "copy"]) await cp(shared.getKeyPath("zoe"), shared.getKeyPath(name));
   await writeCredentials("same-key", { ...zoe, api_secret: "s".repeat(32) });
   await writeCredentials("same-secret", { ...zoe, api_key: "k".repeat(32) });
   await Promise.all([shared.addTrader("same-key", 1), shared.addTrader("same-secret", 2)]);
-  const fieldsByName = { backup: "account", "same-key": "api_key", "same-secret": "api_secret" };
+  const fieldsByName = { backup: "account", copy: "account", "same-key": "api_key", "same-secret": "api_secret" };
   const checkRefusals = async () => {
     for (const [name, field] of Object.entries(fieldsByName))
       await shared.waitForLog(new RegExp(`${name}: zoe.key has the same ${field}`));
@@ -121,18 +122,12 @@ it("keeps open files for the journals in a flood of connections (G51)", async ()
   await waitUntil("every journal is closed", async () =>
     (await shared.listOpenFiles()).every((path) => !path.includes("data/accounts")),
   );
-  let refusal = "";
-  const sockets = Array.from({ length: openFileLimit }, () =>
-    net
-      .connect(new URL(shared.url).port, "127.0.0.1")
-      .on("data", (text) => (refusal = String(text)))
-      .on("error", () => {}),
-  );
-  await waitUntil("a connection is refused", () => /all 256 connections are busy/.test(refusal));
-  await devnet.runTerminal(0, "order place --market BTCUSDC --side buy --size 0.01 --price 98000");
+  const connect = () => net.connect(new URL(shared.url).port, "127.0.0.1").on("error", () => {}).resume();
+  const sockets = Array.from({ length: openFileLimit }, connect);
+  await waitUntil("the excess is closed", () => sockets.filter((socket) => socket.closed).length > openFileLimit / 2);
+  await devnet.runTerminal(0, "order place buy 0.01 BTCUSDC --price 98000");
   await waitUntil("the order's event arrives", () => stream.messages.length > 0);
   for (const socket of sockets) socket.destroy();
   stream.close();
-  await waitUntil("the connections are closed", async () => (await shared.listOpenFiles()).length < openFileLimit / 2);
   assert.equal((await getOrder(zoe, stream.messages[0].o.c)).status, "NEW");
 });

@@ -1,7 +1,7 @@
 // One gateway process with many accounts: no API key reaches another account, and no account's fault stops another.
 import assert from "node:assert/strict";
 import { once } from "node:events";
-import { cp, mkdir, readdir, readlink, rename, rm, writeFile } from "node:fs/promises";
+import { cp, mkdir, rename, rm, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, before, it } from "node:test";
 
@@ -139,7 +139,7 @@ it("goes on beside bad key files, duplicates and a damaged journal", async () =>
   await mkdir(shared.getDataPath("damaged", "journal"), { recursive: true });
   await writeFile(shared.getDataPath("damaged", "journal/wrapped-key"), "00");
   await shared.addTrader("damaged", 3);
-  for (const pattern of [/garbage: /, /twin: .*same account/, /copy: .*same api_key/, /damaged: .*wrapped-key/])
+  for (const pattern of [/garbage: /, /twin: .*same account/, /copy: .*another account/, /damaged: .*wrapped-key/])
     await shared.waitForLog(pattern);
   assert.equal((await (await shared.readAccount("twin")).call("GET", "/fapi/v1/openOrders")).code, -2015);
   assert.match((await (await shared.readAccount("damaged")).call("GET", "/fapi/v1/openOrders")).msg, /wrapped-key/);
@@ -186,12 +186,9 @@ it("adopts the data directory of a one-account gateway", async () => {
 });
 
 it("keeps no file of an idle account open, and loses no order in a crash", async () => {
-  const directory = `/proc/${shared.process.pid}/fd`;
-  await waitUntil("every journal is closed", async () => {
-    const readTarget = (name) => readlink(join(directory, name)).catch(() => "");
-    const targets = await Promise.all((await readdir(directory)).map(readTarget));
-    return !targets.some((target) => target.includes("data/accounts"));
-  });
+  await waitUntil("every journal is closed", async () =>
+    (await shared.listOpenFiles()).every((path) => !path.includes("data/accounts")),
+  );
   const order = await placeOrder(alice, "before-crash");
   await shared.stop("SIGKILL");
   await shared.start();

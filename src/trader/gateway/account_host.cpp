@@ -121,7 +121,7 @@ Result<> AccountHost::scan_directory(WorkerPool& pool) {
     added->second.is_busy = true;
     // open_account() reports the errors of both calls.
     const Result<Credentials> credentials = read_credentials(find_account_files(config_, name).data_directory);
-    if (credentials && credentials->account) static_cast<void>(claims_.add(name, *credentials));
+    if (credentials && credentials->account && credentials->name == name) static_cast<void>(claims_.add(name, *credentials));
     pool.post([this, added] {
       if (const Result<> opened = open_account(added->first, added->second); !opened) log_failure(added->first, opened.error());
       added->second.is_busy = false;
@@ -140,6 +140,7 @@ Result<> AccountHost::open_account(const std::string& name, KeyFileEntry& entry)
     return make_error("the credentials in {} belong to another account than {}; use another name, or move that directory away",
                       files.data_directory.string(), files.key_file.string());
   }
+  const bool is_recorded = std::exchange(credentials.name, name) == name && recorded_account;
   std::unique_lock lock(mutex_);
   TUVALO_TRY(claims_.add(name, credentials));
   lock.unlock();
@@ -147,7 +148,7 @@ Result<> AccountHost::open_account(const std::string& name, KeyFileEntry& entry)
       files, key_file, credentials, [name] { spdlog::info("account {} is ready", name); }, std::bind_front(log_failure, name)));
   // An older journal first shows whether the key file is for its account.
   Result<> opened = open_journal(*entry.account, files, key_file);
-  if (opened && !recorded_account) opened = replace_credentials(files.data_directory, std::move(credentials));
+  if (opened && !is_recorded) opened = replace_credentials(files.data_directory, std::move(credentials));
   // After an error the account stays registered, so that its requests get the cause.
   shared_.loop.post([this, account = entry.account, opened] {
     opened ? attach_account(*account) : account->service.fail(opened.error());

@@ -40,6 +40,7 @@ void bind_credentials(launch::TomlSchema& schema, Credentials& credentials) {
   schema.require("api_key", credentials.api_key);
   schema.require("api_secret", credentials.api_secret);
   schema.bind("account", credentials.account);
+  schema.bind("name", credentials.name);
 }
 
 std::string format_credentials(Credentials credentials) {

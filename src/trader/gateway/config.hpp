@@ -65,8 +65,10 @@ std::string format_config(Config config);
 struct Credentials {
   std::string api_key;
   std::string api_secret;
-  // Recorded when a gateway with accounts_directory first accepts them. It then serves no other account with them.
+  // A gateway with accounts_directory records both. It serves no other account with these credentials, and `name`
+  // tells them from a copy.
   std::optional<std::string> account{};
+  std::optional<std::string> name{};
 };
 
 [[nodiscard]] Result<Credentials> read_credentials(const Path& data_directory);
