@@ -57,6 +57,10 @@ class HttpTest : public testing::Test {
   Tcp::socket open_websocket(const WebSocketHandlers& handlers) {
     start_server(
         [handlers](const HttpRequest&, const ResponderPtr& responder) { responder->accept_websocket(handlers); });
+    return request_websocket();
+  }
+
+  Tcp::socket request_websocket() {
     return send_raw_request(
         "GET /ws HTTP/1.1\r\nHost: a\r\nConnection: Upgrade\r\nUpgrade: websocket\r\nSec-WebSocket-Version: 13\r\n"
         "Sec-WebSocket-Key: dGhlIHNhbXBsZSBub25jZQ==\r\n\r\n");
@@ -248,6 +252,23 @@ TEST_F(HttpTest, WebSocketClosesSlowReader) {
                                              .on_close = [&] { closed.set_value(); }});
   const auto websocket = opened.get_future().get();
   for (int index = 0; index < 500; ++index) websocket->send(std::string(100'000, 'x'));
+  EXPECT_EQ(closed.get_future().wait_for(60s), std::future_status::ready);
+  server.reset();
+}
+
+TEST_F(HttpTest, WebSocketQueuesShareTheServersLimit) {
+  options.max_unsent_response_bytes = 12'000'000;
+  options.max_websocket_queued_bytes = SIZE_MAX;
+  std::atomic<int> close_count = 0;
+  std::promise<void> closed;
+  const auto fill_queue = [](const std::shared_ptr<WebSocket>& websocket) {
+    for (int index = 0; index < 500; ++index) websocket->send(std::string(100'000, 'x'));
+  };
+  const auto on_close = [&] {
+    if (++close_count == 1) closed.set_value();
+  };
+  const Tcp::socket first = open_websocket({.on_open = fill_queue, .on_close = on_close});
+  const Tcp::socket second = request_websocket();
   EXPECT_EQ(closed.get_future().wait_for(60s), std::future_status::ready);
   server.reset();
 }

@@ -9,6 +9,9 @@ namespace {
 
 namespace websocket = beast::websocket;
 
+// The server's total counts a queue in multiples of this, so a shorter queue takes no lock and is never evicted.
+constexpr size_t backlog_unit_bytes = 64 << 10;
+
 // Its pending read keeps it alive.
 class WebSocketSession : public std::enable_shared_from_this<WebSocketSession> {
  public:
@@ -26,6 +29,7 @@ class WebSocketSession : public std::enable_shared_from_this<WebSocketSession> {
     queued_bytes_ += message.size();
     if (queued_bytes_ > options_.max_websocket_queued_bytes) return abort();
     queue_.push_back(std::move(message));
+    report_backlog();
     if (queue_.size() == 1) write_next();
   }
 
@@ -37,6 +41,17 @@ class WebSocketSession : public std::enable_shared_from_this<WebSocketSession> {
   void abort() {
     is_closing_ = true;
     beast::close_socket(stream_.next_layer());
+  }
+
+  void report_backlog() {
+    const size_t backlog_bytes = queued_bytes_ / backlog_unit_bytes * backlog_unit_bytes;
+    if (std::exchange(reported_bytes_, backlog_bytes) == backlog_bytes) return;
+    if (backlog_bytes == 0) return server_slot_->mark_busy();
+    server_slot_->mark_waiting(backlog_bytes, [weak_self = weak_from_this(), mailbox = mailbox_] {
+      mailbox->post([weak_self] {
+        if (const auto self = weak_self.lock()) self->abort();
+      });
+    });
   }
 
   void read_next() {
@@ -62,6 +77,7 @@ class WebSocketSession : public std::enable_shared_from_this<WebSocketSession> {
       if (error) return self->abort();
       self->queued_bytes_ -= self->queue_.front().size();
       self->queue_.pop_front();
+      self->report_backlog();
       self->write_next();
     });
   }
@@ -74,6 +90,7 @@ class WebSocketSession : public std::enable_shared_from_this<WebSocketSession> {
   beast::flat_buffer buffer_;
   std::deque<std::string> queue_;  // The front is being written.
   size_t queued_bytes_ = 0;
+  size_t reported_bytes_ = 0;
   bool is_closing_ = false;
 };
 
