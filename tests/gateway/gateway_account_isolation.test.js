@@ -1,6 +1,6 @@
 // An operator's mistakes and a stranger's connections neither give an API key another account nor stop an account.
 import assert from "node:assert/strict";
-import { cp, mkdir, readFile, rm, utimes, writeFile } from "node:fs/promises";
+import { cp, mkdir, readFile, rm, symlink, utimes, writeFile } from "node:fs/promises";
 import net from "node:net";
 import { join } from "node:path";
 import { after, before, it } from "node:test";
@@ -114,6 +114,13 @@ it("keeps a one-account gateway out of a journal that it is writing (G50)", asyn
   await placeOrder(zoe, "after-refusal");
 });
 
+it("names the key files that it ignores (G53)", async () => {
+  const getPath = (name) => join(shared.directory, "keys", name);
+  for (const name of ["upper.KEY", "notepad.key.txt"]) await cp(shared.getKeyPath("zoe"), getPath(name));
+  await symlink("missing", getPath("dangling.key"));
+  for (const name of ["upper.KEY", "notepad.key.txt", "dangling.key"]) await shared.waitForLog(`${name} is ignored`);
+});
+
 it("keeps open files for the journals in a flood of connections (G51)", async () => {
   const openFileLimit = 512;
   await restartGateway({ openFileLimit });
@@ -122,7 +129,11 @@ it("keeps open files for the journals in a flood of connections (G51)", async ()
   await waitUntil("every journal is closed", async () =>
     (await shared.listOpenFiles()).every((path) => !path.includes("data/accounts")),
   );
-  const connect = () => net.connect(new URL(shared.url).port, "127.0.0.1").on("error", () => {}).resume();
+  const connect = () =>
+    net
+      .connect(new URL(shared.url).port, "127.0.0.1")
+      .on("error", () => {})
+      .resume();
   const sockets = Array.from({ length: openFileLimit }, connect);
   await waitUntil("the excess is closed", () => sockets.filter((socket) => socket.closed).length > openFileLimit / 2);
   await devnet.runTerminal(0, "order place buy 0.01 BTCUSDC --price 98000");

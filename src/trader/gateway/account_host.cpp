@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <boost/algorithm/string/predicate.hpp>
+
 #include "gateway/journal_key.hpp"
 
 namespace tuvalo::gateway {
@@ -38,17 +40,24 @@ Result<> open_journal(ServedAccount& account, const AccountFiles& files, const w
 
 void log_failure(const std::string& name, const Error& error) { spdlog::error("account {}: {}", name, error.message); }
 
-// By name, without the extension.
-Result<WriteTimes> list_key_files(const Path& directory) {
+// By name, without the extension. It warns of a file that is named like a key file but is none. That takes two scans,
+// counted in `ignored_counts`, since a key file is written under such a name first.
+Result<WriteTimes> list_key_files(const Path& directory, std::map<Path, size_t>& ignored_counts) {
   WriteTimes times;
+  std::map<Path, size_t> previous_counts = std::exchange(ignored_counts, {});
   std::error_code error;
   for (std::filesystem::directory_iterator entry(directory, error), end; !error && entry != end;
        entry.increment(error)) {
     const Path& path = entry->path();
-    if (path.extension() != ".key" || path.filename().native().starts_with('.')) continue;
+    const std::string file_name = path.filename();
+    if (file_name.starts_with('.') || !boost::icontains(file_name, ".key", std::locale::classic())) continue;
     std::error_code file_error;
     const auto write_time = entry->last_write_time(file_error);
-    if (!file_error && entry->is_regular_file(file_error)) times.emplace(path.stem(), write_time);
+    if (path.extension() == ".key" && !file_error && entry->is_regular_file(file_error)) {
+      times.emplace(path.stem(), write_time);
+    } else if (ignored_counts.emplace(path, previous_counts[path] + 1).first->second == 2) {
+      spdlog::warn("{} is ignored: expected a regular file, or a link to one, named NAME.key", path.string());
+    }
   }
   if (error) return make_error("cannot list accounts_directory {}: {}", directory.string(), error.message());
   return times;
@@ -63,8 +72,8 @@ AccountHost::AccountHost(const Config& config, SharedServices shared, AccountReg
       registry_(registry),
       create_connection_(std::move(create_connection)) {}
 
-Result<ServedAccount*> AccountHost::register_account(const AccountFiles& files, const wallet::KeyFile& key_file, Credentials credentials,
-                                                     std::function<void()> on_ready,
+Result<ServedAccount*> AccountHost::register_account(const AccountFiles& files, const wallet::KeyFile& key_file,
+                                                     Credentials credentials, std::function<void()> on_ready,
                                                      std::function<void(const Error&)> on_failure) {
   std::optional<crypto::ViewerKey> viewer_key = TUVALO_TRY(find_viewer_key(files, key_file));
   AccountIdentity identity{
@@ -99,7 +108,7 @@ void AccountHost::attach_account(ServedAccount& account) {
 }
 
 Result<> AccountHost::scan_directory(WorkerPool& pool) {
-  const WriteTimes times = TUVALO_TRY(list_key_files(*config_.accounts_directory));
+  const WriteTimes times = TUVALO_TRY(list_key_files(*config_.accounts_directory, ignored_file_counts_));
   // No account opens during the scan, so a name with recorded credentials precedes every duplicate, as in the last run.
   const std::lock_guard lock(mutex_);
   for (auto next = entries_.begin(); next != entries_.end();) {
@@ -121,9 +130,11 @@ Result<> AccountHost::scan_directory(WorkerPool& pool) {
     added->second.is_busy = true;
     // open_account() reports the errors of both calls.
     const Result<Credentials> credentials = read_credentials(find_account_files(config_, name).data_directory);
-    if (credentials && credentials->account && credentials->name == name) static_cast<void>(claims_.add(name, *credentials));
+    if (credentials && credentials->account && credentials->name == name)
+      static_cast<void>(claims_.add(name, *credentials));
     pool.post([this, added] {
-      if (const Result<> opened = open_account(added->first, added->second); !opened) log_failure(added->first, opened.error());
+      if (const Result<> opened = open_account(added->first, added->second); !opened)
+        log_failure(added->first, opened.error());
       added->second.is_busy = false;
     });
   }
@@ -137,15 +148,17 @@ Result<> AccountHost::open_account(const std::string& name, KeyFileEntry& entry)
   const std::optional<std::string> recorded_account =
       std::exchange(credentials.account, crypto::format_account_id(wallet::get_signer(key_file).account));
   if (recorded_account && recorded_account != credentials.account) {
-    return make_error("the credentials in {} belong to another account than {}; use another name, or move that directory away",
-                      files.data_directory.string(), files.key_file.string());
+    return make_error(
+        "the credentials in {} belong to another account than {}; use another name, or move that directory away",
+        files.data_directory.string(), files.key_file.string());
   }
   const bool is_recorded = std::exchange(credentials.name, name) == name && recorded_account;
   std::unique_lock lock(mutex_);
   TUVALO_TRY(claims_.add(name, credentials));
   lock.unlock();
   entry.account = TUVALO_TRY(register_account(
-      files, key_file, credentials, [name] { spdlog::info("account {} is ready", name); }, std::bind_front(log_failure, name)));
+      files, key_file, credentials, [name] { spdlog::info("account {} is ready", name); },
+      std::bind_front(log_failure, name)));
   // An older journal first shows whether the key file is for its account.
   Result<> opened = open_journal(*entry.account, files, key_file);
   if (opened && !is_recorded) opened = replace_credentials(files.data_directory, std::move(credentials));

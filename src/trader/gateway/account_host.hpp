@@ -17,8 +17,7 @@ class AccountHost {
 
   // Reads the viewer key, and registers the account. The handlers are as in AccountEnvironment.
   [[nodiscard]] Result<ServedAccount*> register_account(const AccountFiles& files, const wallet::KeyFile& key_file,
- Credentials credentials,
-                                                        std::function<void()> on_ready,
+                                                        Credentials credentials, std::function<void()> on_ready,
                                                         std::function<void(const Error&)> on_failure);
   // Opens the journal, and attaches the account to a connection. It blocks on the disk.
   [[nodiscard]] Result<> start_account(ServedAccount& account, const AccountFiles& files,
@@ -48,7 +47,8 @@ class AccountHost {
   ConnectionFactory create_connection_;
   std::vector<std::unique_ptr<ChainConnection>> extra_connections_;  // Used on the loop.
   std::map<std::string, KeyFileEntry> entries_;                      // By the account's name.
-  std::mutex mutex_;                                                 // Guards the members below.
+  std::map<Path, size_t> ignored_file_counts_;
+  std::mutex mutex_;  // Guards the members below.
   AccountClaims claims_;
   std::deque<ServedAccount> accounts_;
 };

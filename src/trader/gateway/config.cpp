@@ -139,7 +139,8 @@ Result<Credentials> read_credentials(const Path& data_directory) {
   const Path path = data_directory / credentials_file;
   Credentials credentials;
   TUVALO_TRY(launch::read_toml_file(
-      path, [&](launch::TomlSchema& schema) { bind_credentials(schema, credentials); }, launch::FileAccess::owner_only));
+      path, [&](launch::TomlSchema& schema) { bind_credentials(schema, credentials); },
+      launch::FileAccess::owner_only));
   if (std::min(credentials.api_key.size(), credentials.api_secret.size()) < min_credential_length) {
     return make_error("{}: api_key and api_secret need at least {} characters", path.string(), min_credential_length);
   }

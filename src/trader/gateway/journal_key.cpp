@@ -39,7 +39,8 @@ Result<crypto::SecretKey> load_journal_key(const launch::Path& journal_directory
   auto key = read_previous_key().and_then(std::bind_front(unwrap_key, ByteView(wrapped_key)));
   if (!key) {
     return make_error(
-        "{} is damaged, or encrypted under another key than key_file; set previous_key_file to the key of the last run, "
+        "{} is damaged, or encrypted under another key than key_file; set previous_key_file to the key of the last "
+        "run, "
         "or in accounts_directory write that key to NAME.previous-key ({})",
         path.string(), key.error().message);
   }
