@@ -20,5 +20,13 @@ kept profit, as far as the move takes it back. The floor applies only if the mov
 
 `PauseChecker` has the new rule. It differs from the old one only if one market is paused in the step that corrects another, which seed 8,077 of the random scenarios does. 123,000 scenarios pass, and the engine agrees with the model on 2,500 seeds.
 
+**Review.** A second reader (a model) found three gaps in this fix, and closed them. Each has a `SpentProfit` test.
+
+| Gap | Correction |
+|---|---|
+| The correcting report could begin a new day and drop the mark from before the jump. The position then had no kept profit to give back, and closed at the wrong mark | The ranges of marks do not rotate while a market awaits its correction |
+| A correcting move that ended early, for example at a third market's pause, counted as the correction. The next move closed the position at the wrong mark | Only a move that reaches its last step counts |
+| `liquidation_price` of a position at a kept mark ignored the other market's floor in the pause, and the correction after the resumption | It counts both |
+
 **Tests.** `Deficit.KeptProfitOfAnotherMarketDoesNotStopACorrection` and `FundingThatIsDueDoesNotCloseAPositionAtAKeptMark` fail without the fix. `LossBeyondACorrectionSpendsNoKeptProfitOfAnotherMarket`
 checks its limit. On the devnet the short now keeps 9,998.50 USD, which is its deposit less its fee.

@@ -22,22 +22,23 @@ every such rule closes some positions that would have survived. The options diff
 |---|---|
 | When E - K falls below their maintenance margin | The pause itself would liquidate, with a fee, accounts that have their margin |
 | Never, if E < K when the pause begins | A loss that began before the vote would grow without limit |
-| **Before a step takes E below K, or lowers an E that is already below K** | Chosen. It is the latest moment that keeps the promise |
+| Before a step takes E below K, or lowers an E that is already below K | The floor trails every gain ([X66](../bugs/x66-account-below-kept-profit-closes-at-spike.md)) |
+| **Before a step takes E below K, or below the E with which the pause began if that is lower** | Chosen. It is the latest moment that keeps the promise |
 
 K is a floor under the existing rule that no equity is negative. It enters the closing step, the review levels, the bankruptcy price, the check of a fill and the
 liquidation price that is shown. The fund still pays nothing. A stale mark without a pause has no K: nobody has declared it wrong, and a feed that fails for ten seconds would close hedges.
 
 ## Cost
 
-- An account whose hedge has gained more than its whole equity in two days loses the other leg at the next loss in a pause. It closes at the mark or better and keeps its equity.
+- An account whose hedge has gained more than its whole equity in two days loses the other leg at its first net loss in a pause. It closes at the mark or better and keeps its equity.
   The book seldom pays that, so the other side of that leg is usually deleveraged at the mark.
 - A pause visits each holder of its market once, as a change of tiers does.
 
 ## What remains
 
 - Profit that was spent before the pause, at marks that the chain trusted, is gone. Such an account can also spend the maintenance margin of its other positions on closing them, or it could not pay a fee.
-- The same holds for a wrong mark that is corrected without a pause ([X65](../bugs/x65-unpaused-wrong-mark-pays-other-loss.md)).
-- An account with E < K closes at the top of another market's spike ([X66](../bugs/x66-account-below-kept-profit-closes-at-spike.md)). That no longer happens at a kept mark ([X64](../bugs/x64-kept-profit-stops-a-correction.md)).
+- The same holds for a wrong mark that is corrected without a pause. [X65](../bugs/x65-unpaused-wrong-mark-pays-other-loss.md) shows that no rule can prevent it unless the fund pays, healthy accounts close or profit is never final.
+- Only the end of a move is compared with the floor. An interrupted move can therefore spend a tick of each gaining position, and its funding.
 - A wrong price that arrives without a jump and hides a loss since entry is covered only down to the entry price.
 - The move that corrects the mark also moves the other marks, so that one block's losses elsewhere count as in any gap.
 

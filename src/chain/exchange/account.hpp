@@ -65,8 +65,8 @@ struct Margins {
     return {equity - other.equity, initial - other.initial, maintenance - other.maintenance, held - other.held,
             kept_profit - other.kept_profit};
   }
-  // What the group can lose before its positions with a fresh mark close. Requires that `equity` is not negative.
-  Wide get_spendable_equity() const { return std::max<Wide>(equity - kept_profit, 0); }
+  // The equity that the group's losses must leave. `kept_profit_limit` is that of its account.
+  Wide get_floor(int64_t kept_profit_limit) const { return std::min<Wide>(kept_profit, kept_profit_limit); }
   bool has_initial_margin() const { return equity - held >= initial; }
   bool is_under_water() const { return equity < maintenance; }
   // Below two-thirds of maintenance margin a group is auto-deleveraged.
@@ -142,6 +142,8 @@ struct alignas(64) Account {
   int64_t liquidation_priority = no_level;  // This account's key in the liquidation queue.
   Wide cash = 0;                            // Cross cash. It is negative after unrealized profit was withdrawn.
   int64_t isolated_collateral = 0;          // Derived by set_isolated_margin().
+  // The kept profit that the cross equity covered when its marks froze. Later gains and deposits do not raise it.
+  int64_t kept_profit_limit = 0;
   BlockWork work;
   // The number of id runs at which their compaction is due. `max_id_runs` while the account is queued for one.
   uint32_t id_run_threshold = base_id_runs + min_id_run_growth;

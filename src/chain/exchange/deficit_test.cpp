@@ -3,7 +3,9 @@
 
 #include <random>
 
+#include "exchange/arithmetic.hpp"
 #include "exchange/assertions_testing.hpp"
+#include "exchange/frozen_testing.hpp"
 #include "exchange/limits.hpp"
 
 namespace tuvalo::exchange {
@@ -241,15 +243,152 @@ TEST_F(Deficit, KnownIssueX65ProfitAtAWrongMarkThatNoPauseKeptPaysForAnotherLoss
   EXPECT_NONFATAL_FAILURE(EXPECT_GE(equity, to_usd(1'000)) << "X65: the short paid another market's loss", "X65: ");
 }
 
-TEST_F(Deficit, KnownIssueX66AccountBelowItsKeptProfitClosesAtTheTopOfASpike) {
+TEST_F(Deficit, KnownIssueX65WrongMarkAtTheStartOfAnotherPauseRaisesTheFloor) {
+  set_price(200);
+  trade(loser, winner, 20, 200);
+  trade(loser, bystander, 20, 100, other_market);
+  set_price(140, other_market);
+  ASSERT_TRUE(exchange.set_market_state(market, MarketState::paused));
+  set_price(100, other_market);
+  const Money equity = get_view(bystander).equity;
+  EXPECT_EQ(equity, to_usd(200));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(equity, to_usd(1'000)) << "X65: the short closed at the wrong mark", "X65: ");
+}
+
+// X65's prices, but the winner closes and withdraws before the second market returns. Returns the total equity of
+// the three accounts, of whose deposits 810 USD then remain.
+template <class Engine>
+Money compute_equity_after_winner_withdraws() {
+  BasicVenue<Engine> venue;
+  for (const char* name : {"A", "B"}) venue.add_market(make_test_market(name), 100);
+  const AccountIndex winner = venue.add_account(to_usd(1'000));
+  const AccountIndex loser = venue.add_account(to_usd(1'000));
+  const AccountIndex bystander = venue.add_account(to_usd(1'000));
+  EXPECT_TRUE(venue.exchange.deposit_to_insurance_fund(to_usd(1'000)));
+  venue.trade(winner, loser, 70, 100);
+  venue.trade(loser, bystander, 20, 100, 1);
+  venue.set_prices({117, 140});
+  venue.advance_block();
+  venue.trade(loser, winner, 70, 117);
+  EXPECT_TRUE(venue.exchange.withdraw(winner, to_usd(2'190)));
+  for (int block = 0; block < 3; ++block, venue.advance_block()) venue.set_prices({117, 100});
+  return saturate_money(venue.exchange.compute_totals().equity);
+}
+
+TEST(UnpausedWrongMark, Version3PaidTheShortFromTheFund) {
+  EXPECT_EQ(compute_equity_after_winner_withdraws<FrozenExchange<3>>(), to_usd(1'010));
+  EXPECT_EQ(compute_equity_after_winner_withdraws<Exchange>(), to_usd(810));
+}
+
+// The loser has an equity of 1,000 and a kept profit of 2,000 in `market`. It is also long 20 of `other_market`.
+class SpentProfit : public Deficit {
+ public:
+  SpentProfit() {
+    set_price(200);
+    trade(loser, winner, 20, 200);
+    trade(loser, bystander, 20, 100, other_market);
+    EXPECT_TRUE(exchange.deposit(bystander, to_usd(9'000)));
+    pause_market(market);
+  }
+
+  void pause_market(MarketId id) { ASSERT_TRUE(exchange.set_market_state(id, MarketState::paused)); }
+
+  // Checks that the long survives a spike and its return, across a restart, and closes exactly at `price`.
+  void expect_liquidation_price(int64_t price) {
+    for (const int64_t mark : {int64_t{200}, price + 1}) {
+      advance_block();
+      exchange = decode<Exchange>(encode(exchange)).value();
+      set_price(mark, other_market);
+      ASSERT_GT(get_position(loser, other_market), 0);
+      EXPECT_EQ(get_view(loser).positions.at(other_market).liquidation_price, Price(price));
+    }
+    const Money last_equity = get_view(loser).equity;
+    for (const int64_t mark : {int64_t{200}, price}) set_price(mark, other_market);
+    EXPECT_EQ(get_position(loser, other_market), 0);
+    EXPECT_EQ(get_view(loser).equity, last_equity);
+  }
+};
+
+TEST_F(SpentProfit, SpikeDoesNotRaiseTheFloor) {
+  expect_liquidation_price(99);
+  EXPECT_EQ(get_view(bystander).equity, to_usd(10'000));
+}
+
+TEST_F(SpentProfit, DepositDoesNotRaiseTheFloor) {
+  ASSERT_TRUE(exchange.deposit(loser, to_usd(200)));
+  expect_liquidation_price(89);
+  EXPECT_EQ(get_view(loser).equity, to_usd(1'000));
+}
+
+TEST_F(SpentProfit, CostOfAClosingFillLowersTheFloor) {
+  trade(bystander, loser, 10, 96, other_market);
+  ASSERT_EQ(get_view(loser).equity, to_usd(960));
+  expect_liquidation_price(99);
+}
+
+TEST_F(SpentProfit, CorrectionLowersTheFloor) {
+  ASSERT_TRUE(exchange.deposit(loser, to_usd(500)));
+  set_price(140, other_market);
+  pause_market(other_market);
+  ASSERT_TRUE(exchange.set_market_state(other_market, MarketState::trading));
+  set_price(100, other_market);
+  expect_liquidation_price(99);
+}
+
+TEST_F(SpentProfit, LaterPauseSetsANewFloor) {
+  ASSERT_TRUE(exchange.set_market_state(market, MarketState::trading));
+  set_price(200);
+  ASSERT_TRUE(exchange.deposit(loser, to_usd(1'200)));
+  pause_market(market);
+  expect_liquidation_price(89);
+}
+
+TEST_F(SpentProfit, LiquidationPriceOfAPausedPositionCountsTheOtherFloor) {
+  set_price(140, other_market);
+  pause_market(other_market);
+  EXPECT_EQ(get_view(loser).positions.at(other_market).liquidation_price, Price(99));
+  ASSERT_TRUE(exchange.set_market_state(other_market, MarketState::trading));
+  EXPECT_EQ(get_view(loser).positions.at(other_market).liquidation_price, Price(99));
+  set_price(99, other_market);
+  EXPECT_EQ(get_position(loser, other_market), 0);
+  EXPECT_EQ(get_view(bystander).equity, to_usd(10'000));
+}
+
+TEST_F(SpentProfit, CorrectionOnALaterDayTakesBackTheWholeKeptProfit) {
+  set_price(140, other_market);
+  advance_block(mark_day_ms);
+  set_price(140, other_market);
+  pause_market(other_market);
+  advance_block(mark_day_ms);
+  ASSERT_TRUE(exchange.set_market_state(other_market, MarketState::trading));
+  set_price(100, other_market);
+  EXPECT_EQ(get_position(loser, other_market), 20);
+  EXPECT_EQ(get_view(bystander).equity, to_usd(10'000));
+}
+
+TEST_F(SpentProfit, CorrectionContinuesAfterItsMoveEndsEarly) {
+  const MarketId third_market = add_market(make_test_market("THIRD"), 100);
+  set_price(140, other_market);
+  pause_market(other_market);
+  advance_block();
+  exchange.end_block();
+  exchange.begin_block(++height, time_ms += 50, {.discovery_work = 0});
+  ASSERT_TRUE(exchange.set_market_state(other_market, MarketState::trading));
+  ASSERT_TRUE(exchange.set_oracle_price(third_market, Price(110)));
+  set_price(100, other_market);
+  pause_market(third_market);
+  for (int block = 0; block < 4; ++block) advance_block();
+  EXPECT_EQ(get_position(loser, other_market), 20);
+  EXPECT_EQ(get_view(bystander).equity, to_usd(10'000));
+}
+
+TEST_F(Deficit, AccountBelowItsKeptProfitSurvivesASpike) {
   set_price(200);
   trade(loser, winner, 20, 200);
   trade(loser, bystander, 20, 100, other_market);
   ASSERT_TRUE(exchange.set_market_state(market, MarketState::paused));
   for (const int64_t price : {140, 100}) set_price(price, other_market);
-  const Money equity = get_view(bystander).equity;
-  EXPECT_EQ(equity, to_usd(200));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(equity, to_usd(1'000)) << "X66: the short closed at the spike", "X66: ");
+  EXPECT_EQ(get_view(bystander).equity, to_usd(1'000));
 }
 
 TEST_F(Deficit, PauseClosesAHedgeOnlyAtItsNextLossAndAtTheMark) {
@@ -265,6 +404,19 @@ TEST_F(Deficit, PauseClosesAHedgeOnlyAtItsNextLossAndAtTheMark) {
   EXPECT_EQ(get_position(loser), 0);
   EXPECT_EQ(get_position(loser, other_market), 40);
   EXPECT_EQ(get_view(loser).equity, to_usd(1'000));
+}
+
+// The short loses a tick in the first step, while the long's gain rounds to zero.
+TEST_F(Deficit, HedgeAtItsFloorSurvivesAMoveThatGains) {
+  const MarketId third_market = add_market(make_test_market("THIRD"), 100);
+  set_price(200);
+  trade(loser, winner, 20, 200);
+  trade(loser, bystander, 20, 100, other_market);
+  trade(bystander, loser, 10, 100, third_market);
+  ASSERT_TRUE(exchange.set_market_state(market, MarketState::paused));
+  set_prices({200, 109, 110});
+  EXPECT_EQ(get_position(loser, other_market), 20);
+  EXPECT_EQ(get_view(loser).equity, to_usd(1'080));
 }
 
 TEST_F(Deficit, OldProfitAndMarksFromBeforeTheEntryRestrictNothingInAPause) {

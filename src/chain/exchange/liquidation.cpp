@@ -95,7 +95,7 @@ class GroupLiquidation {
       if (kind_ != TurnKind::closing && !margins.is_under_water()) return;
       Taker taker{.account = index_,
                   .side = side,
-                  .limit_price = compute_bankruptcy_price(market, position, margins),
+                  .limit_price = compute_bankruptcy_price(market, position, margins, account_.kept_profit_limit),
                   .remaining_size = std::min(slice, position.get_lots()),
                   .reduce_only = true,
                   .is_liquidation = true,
@@ -114,7 +114,8 @@ class GroupLiquidation {
     // Final settlement closes a solvent group's position at a better price.
     if (market.has_final_mark() && margins.equity >= 0) return;
     settled_maintenance_ -= compute_settled_maintenance(market, position);
-    deleverage_position(state_, index_, position, compute_bankruptcy_price(market, position, margins));
+    deleverage_position(state_, index_, position,
+                        compute_bankruptcy_price(market, position, margins, account_.kept_profit_limit));
     settled_maintenance_ += compute_settled_maintenance(market, position);
   }
 

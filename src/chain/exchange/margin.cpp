@@ -73,8 +73,8 @@ bool is_risk_acceptable(const Margins& before, const Margins& after) {
 
 // A group that had spent its kept profit before the pause can still close a position, at a cost of up to the
 // maintenance margin that this releases.
-bool spends_kept_profit(const Margins& before, const Margins& after) {
-  if (after.kept_profit == 0 || after.equity >= after.kept_profit) return false;
+bool spends_kept_profit(const Margins& before, const Margins& after, int64_t kept_profit_limit) {
+  if (after.kept_profit == 0 || after.equity >= after.get_floor(kept_profit_limit)) return false;
   return before.equity >= before.kept_profit || before.equity - after.equity > before.maintenance - after.maintenance;
 }
 
@@ -112,12 +112,13 @@ Margins compute_cross_margins(const State& state, const Account& account) {
   return margins;
 }
 
-int64_t compute_bankruptcy_price(const Market& market, const Position& position, const Margins& group) {
+int64_t compute_bankruptcy_price(const Market& market, const Position& position, const Margins& group,
+                                 int64_t kept_profit_limit) {
+  const Wide spendable = std::max<Wide>(group.equity - group.get_floor(kept_profit_limit), 0);
   // The deficit of an inherited bankruptcy falls on each position up to its loss since entry.
-  const Wide equity = group.equity < 0
-                          ? std::clamp<Wide>(compute_net_profit(market, position), group.equity, 0)
-                          : scale_down(group.get_spendable_equity(),
-                                       market.compute_maintenance_margin(position.get_lots()), group.maintenance);
+  const Wide equity = group.equity < 0 ? std::clamp<Wide>(compute_net_profit(market, position), group.equity, 0)
+                                       : scale_down(spendable, market.compute_maintenance_margin(position.get_lots()),
+                                                    group.maintenance);
   const Wide ticks = divide_down(equity, multiply(position.get_lots(), market.parameters.tick_lot_value));
   // The cap keeps a fill's amounts within 64 bits.
   const int64_t highest = clamp_to(
@@ -174,7 +175,8 @@ bool is_fill_allowed(const Market& market, const Ledger& before, const FillOutco
     if (after.cross.held > 0) return after.cross.has_initial_margin();
   }
   if (!position.is_isolated())
-    return is_risk_acceptable(before.cross, after.cross) && !spends_kept_profit(before.cross, after.cross);
+    return is_risk_acceptable(before.cross, after.cross) &&
+           !spends_kept_profit(before.cross, after.cross, before.kept_profit_limit);
   return is_risk_acceptable(compute_position_margins(market, before.position),
                             compute_position_margins(market, position));
 }

@@ -83,9 +83,10 @@ inline Margins get_group_margins(const State& state, Account& account, const Pos
                                 : get_cross_margins(state, account);
 }
 
-// The price at which closing `position` uses up its share of the group's spendable equity, rounded in the account's
-// favor.
-int64_t compute_bankruptcy_price(const Market& market, const Position& position, const Margins& group);
+// The price at which closing `position` uses up its share of the group's equity above its floor, rounded in the
+// account's favor.
+int64_t compute_bankruptcy_price(const Market& market, const Position& position, const Margins& group,
+                                 int64_t kept_profit_limit);
 
 // The maintenance margin of `position` that the final settlement of its market will release.
 inline Wide compute_settled_maintenance(const Market& market, const Position& position) {
@@ -121,10 +122,11 @@ struct Ledger {
   Wide cash = 0;
   Margins cross;
   Position position;
+  int64_t kept_profit_limit = 0;
 };
 
 inline Ledger copy_ledger(const State& state, Account& account, const Position& position) {
-  return {account.cash, get_cross_margins(state, account), position};
+  return {account.cash, get_cross_margins(state, account), position, account.kept_profit_limit};
 }
 
 struct FillTerms {

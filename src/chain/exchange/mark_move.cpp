@@ -18,7 +18,8 @@ int64_t compute_moved_ticks(const Market& market, int64_t step, int64_t step_cou
 // The equity of one margin group along the current move.
 class EquityPath {
  public:
-  EquityPath(const State& state, Wide cash) : state_(state), move_(state.move), start_equity_(cash), equity_(cash) {}
+  EquityPath(const State& state, Wide cash, Wide kept_profit_limit)
+      : state_(state), move_(state.move), start_equity_(cash), equity_(cash), kept_profit_limit_(kept_profit_limit) {}
 
   void add_position(const Position& position) {
     const Market& market = state_.markets[position.market];
@@ -59,13 +60,13 @@ class EquityPath {
 
  private:
   // The equity that the move must leave. Another market's kept profit must not stop a correction, or the group would
-  // close at the wrong mark. So a correction may take back its own kept profit, and only the end of its move counts.
+  // close at the wrong mark. So a correction may take back its own kept profit. Only the end of the move counts, or
+  // the first step's rounding or funding would close a group at its floor in a move that gains.
   Wide compute_floor() const {
-    const Wide floor = std::clamp<Wide>(equity_, 0, kept_profit_);
-    if (!corrected_profit_) return floor;
-    const Wide lowered_floor =
-        std::clamp<Wide>(start_equity_ + divide_up(exact_funding_, ppb_scale) - *corrected_profit_, 0, floor);
-    return start_equity_ + gain_ - loss_ >= lowered_floor ? 0 : lowered_floor;
+    Wide floor = std::clamp<Wide>(equity_, 0, std::min(kept_profit_, kept_profit_limit_));
+    if (corrected_profit_)
+      floor = std::clamp<Wide>(start_equity_ + divide_up(exact_funding_, ppb_scale) - *corrected_profit_, 0, floor);
+    return start_equity_ + gain_ - loss_ >= floor ? 0 : floor;
   }
 
   // The last step at which `equity` pays for its share of `loss`.
@@ -77,6 +78,7 @@ class EquityPath {
   const MarkMove& move_;
   Wide start_equity_;  // At the marks of step 0, after the move's funding.
   Wide equity_;        // At the current marks.
+  Wide kept_profit_limit_;
   Wide kept_profit_ = 0;
   // If the move corrects a kept mark of the group, the formerly kept profit that it takes back.
   std::optional<Wide> corrected_profit_;
@@ -89,14 +91,14 @@ class EquityPath {
 
 // Calls `visit(isolated_market, step)` for each group of `account` that must close during the move.
 void visit_closing_groups(const State& state, const Account& account, const auto& visit) {
-  EquityPath cross(state, account.cash);
+  EquityPath cross(state, account.cash, account.kept_profit_limit);
   for (const Position& position : account.positions) {
     if (position.size == 0) continue;
     if (!position.is_isolated()) {
       cross.add_position(position);
       continue;
     }
-    EquityPath isolated(state, position.isolated_margin);
+    EquityPath isolated(state, position.isolated_margin, /*kept_profit_limit=*/0);
     isolated.add_position(position);
     if (const auto step = isolated.find_closing_step()) visit(std::optional(position.market), *step);
   }
@@ -198,10 +200,11 @@ bool continue_move(State& state) {
 }
 
 void finish_move(State& state) {
+  const bool is_complete = state.move.step == state.move.step_count;
   state.move = {};
   for (Market& market : state.markets) {
-    if (market.is_mark_trusted(state.time_ms) && (market.move_ticks != 0 || market.get_mark() == market.get_report()))
-      market.awaits_correction = false;
+    const bool has_reached_report = (is_complete && market.move_ticks != 0) || market.get_mark() == market.get_report();
+    if (has_reached_report && market.is_mark_trusted(state.time_ms)) market.awaits_correction = false;
     market.move_ticks = 0;
     market.move_funding = 0;
     market.applied_funding = 0;

@@ -64,12 +64,13 @@ void update_mark_trust(State& state, Market& market) {
   market.awaits_correction = market.awaits_correction || keeps_profit;
   if (std::exchange(market.keeps_profit, keeps_profit) == keeps_profit) return;
   state.invalidate_valuations();
-  if (keeps_profit) queue_kept_profit_reviews(state, market);
+  if (keeps_profit) raise_equity_floors(state, market);
 }
 
 TradingResult report_price(State& state, Market& market, Price price) {
   TUVALO_TRY(check_mark(market, price));
-  if (state.time_ms / mark_day_ms != market.status.oracle_time_ms / mark_day_ms && !market.is_paused()) {
+  // A correction may take back the kept profit, so the marks that define it must not expire before.
+  if (state.time_ms / mark_day_ms != market.status.oracle_time_ms / mark_day_ms && !market.awaits_correction) {
     market.daily_marks = {MarkRange(), market.daily_marks.front()};
     market.jump_marks = {MarkRange(), market.jump_marks.front()};
   }

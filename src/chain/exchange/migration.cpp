@@ -46,7 +46,7 @@ void complete_migration(State& state) {
     if (account.liquidation_priority != no_level) state.add_to_review_queue(index);
   }
   for (const Market& market : state.markets) {
-    if (market.keeps_profit) queue_kept_profit_reviews(state, market);
+    if (market.keeps_profit) raise_equity_floors(state, market);
   }
 }
 

@@ -142,7 +142,7 @@ Result<> check_idle_account(const Step& step, AccountIndex account, std::span<co
 
 // Requires that the account's only fills in `step` are its own liquidation. A tick of each position allows for
 // rounding.
-Result<> check_closing(const Step& step, AccountIndex account, MarketId market, Money kept_profit) {
+Result<> check_closing(const Step& step, AccountIndex account, MarketId market, Money safe_equity) {
   const bool is_isolated = step.before.get_position(account, market).mode == MarginMode::isolated;
   Money equity = get_group(step.before, account, market).equity;
   for (const PositionView& position : step.before.accounts[account].positions) {
@@ -154,7 +154,7 @@ Result<> check_closing(const Step& step, AccountIndex account, MarketId market, 
   const auto is_closed = [&](const FillEvent& fill) { return fill.market == market; };
   const bool was_healthy =
       get_group(step.before, account, market).equity >= get_group(step.before, account, market).maintenance;
-  if (was_healthy && equity >= (is_isolated ? Money(0) : kept_profit) &&
+  if (was_healthy && equity >= (is_isolated ? Money(0) : safe_equity) &&
       std::ranges::any_of(select_events<FillEvent>(step.events, account), is_closed))
     return make_error("a move closed a group that is solvent at the new prices");
   return {};
@@ -175,7 +175,7 @@ Result<> check_liquidation(const Step& step, AccountIndex account, const Positio
 }
 
 // For a step that is no action.
-Result<> check_account(const Step& step, AccountIndex account, std::span<const __int128> charges, Money kept_profit) {
+Result<> check_account(const Step& step, AccountIndex account, std::span<const __int128> charges, Money safe_equity) {
   std::vector<FillEvent> fills = select_events<FillEvent>(step.events, account);
   if (fills.empty()) TUVALO_TRY(check_idle_account(step, account, charges));
   std::erase_if(fills, [](const FillEvent& fill) { return fill.type == FillType::settlement; });
@@ -183,7 +183,7 @@ Result<> check_account(const Step& step, AccountIndex account, std::span<const _
       std::ranges::count(fills, FillType::liquidation, &FillEvent::type) != std::ssize(fills))
     return {};
   for (const PositionView& position : step.before.accounts[account].positions) {
-    TUVALO_TRY(step.kind == StepKind::prices ? check_closing(step, account, position.market, kept_profit)
+    TUVALO_TRY(step.kind == StepKind::prices ? check_closing(step, account, position.market, safe_equity)
                                              : check_liquidation(step, account, position));
   }
   return {};
@@ -246,7 +246,8 @@ Result<> CoalitionChecker::check_step(const Step& step) {
                     first_payment_.empty() ? "nothing" : first_payment_);
 }
 
-void PauseChecker::record_marks(const Step& step) {
+bool PauseChecker::record_marks(const Step& step) {
+  bool has_frozen_mark = false;
   for (size_t id = 0; id < markets_.size(); ++id) {
     const MarketStatus& before = step.before.markets[id].status;
     const auto& [parameters, after] = step.after.markets[id];
@@ -258,8 +259,11 @@ void PauseChecker::record_marks(const Step& step) {
     const bool is_paused = after.state == MarketState::paused;
     history.awaited_report = history.awaits_report;
     history.awaits_report = is_paused || (history.awaits_report && after.oracle_time_ms == before.oracle_time_ms);
-    history.is_frozen = is_paused || (history.awaits_report && after.is_mark_stale);
+    const bool is_frozen = is_paused || (history.awaits_report && after.is_mark_stale);
+    has_frozen_mark |= is_frozen && !history.is_frozen;
+    history.is_frozen = is_frozen;
   }
+  return has_frozen_mark;
 }
 
 Money PauseChecker::compute_doubtful_gain(const Observation& state, const PositionView& position) const {
@@ -282,6 +286,10 @@ Money PauseChecker::compute_kept_profit(const Observation& state, AccountIndex a
   return total;
 }
 
+Money PauseChecker::compute_safe_equity(const Observation& before, AccountIndex account) const {
+  return std::min(compute_kept_profit(before, account), freeze_equities_[account]);
+}
+
 Money PauseChecker::compute_corrected_profit(const Step& step, AccountIndex account) const {
   Money total;
   for (const PositionView& position : step.before.accounts[account].positions) {
@@ -294,8 +302,9 @@ Money PauseChecker::compute_corrected_profit(const Step& step, AccountIndex acco
 }
 
 Result<> PauseChecker::check_step(const Step& step) {
-  record_marks(step);
+  const bool has_frozen_mark = record_marks(step);
   for (AccountIndex account = 0; account < floors_.size(); ++account) {
+    if (has_frozen_mark) freeze_equities_[account] = step.before.accounts[account].cross_equity;
     const Money kept_profit = compute_kept_profit(step.before, account);
     Money& floor = floors_[account];
     const Money equity = step.before.accounts[account].cross_equity - compute_corrected_profit(step, account);
@@ -338,7 +347,7 @@ void PromiseChecker::check_step(const Step& step) {
   for (AccountIndex account = 0; account < step.after.accounts.size(); ++account) {
     record_error(check_isolation(step, account));
     if (step.kind != StepKind::action)
-      record_error(check_account(step, account, charges, pauses_.compute_kept_profit(step.before, account)));
+      record_error(check_account(step, account, charges, pauses_.compute_safe_equity(step.before, account)));
     if (step.kind == StepKind::block_end) record_error(check_settlements(step.after, step.after.accounts[account]));
   }
 }

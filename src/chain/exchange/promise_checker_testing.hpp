@@ -61,11 +61,12 @@ class CoalitionChecker {
 // paused market does not pay them if that mark is corrected. Requires that all steps lie within two days.
 class PauseChecker {
  public:
-  explicit PauseChecker(const Observation& start) : markets_(start.markets.size()), floors_(start.accounts.size()) {}
+  explicit PauseChecker(const Observation& start)
+      : markets_(start.markets.size()), floors_(start.accounts.size()), freeze_equities_(start.accounts.size()) {}
 
   [[nodiscard]] Result<> check_step(const Step& step);
-  // With the marks that were frozen at the end of the last step.
-  protocol::Money compute_kept_profit(const Observation& state, AccountIndex account) const;
+  // The last step must not close an account that it leaves with this much equity. `before` is the state before it.
+  protocol::Money compute_safe_equity(const Observation& before, AccountIndex account) const;
 
  private:
   struct History {
@@ -76,13 +77,17 @@ class PauseChecker {
     bool is_frozen = false;
   };
 
-  void record_marks(const Step& step);
+  // Returns whether `step` froze a mark.
+  bool record_marks(const Step& step);
+  // With the marks that were frozen at the end of the last step.
+  protocol::Money compute_kept_profit(const Observation& state, AccountIndex account) const;
   protocol::Money compute_doubtful_gain(const Observation& state, const protocol::PositionView& position) const;
   // The kept profit that `step` takes back by correcting its mark.
   protocol::Money compute_corrected_profit(const Step& step, AccountIndex account) const;
 
   std::vector<History> markets_;
-  std::vector<protocol::Money> floors_;  // By account, minus the kept profit that it spent before the pause.
+  std::vector<protocol::Money> floors_;           // By account, minus the kept profit that it spent before the pause.
+  std::vector<protocol::Money> freeze_equities_;  // By account, its cross equity when a mark last froze.
 };
 
 // Checks every promise. It must see each step from `start` on.

@@ -12,6 +12,7 @@ constexpr int64_t crossed_level = INT64_MAX;
 // What the review of one margin group needs.
 struct GroupReview {
   Margins margins;
+  Wide floor = 0;
   Wide notional = 0;
   Wide settled_maintenance = 0;
   int64_t position_count = 0;
@@ -39,8 +40,8 @@ struct GroupReview {
   // The share of its value that every position can lose within the slack. A short's maintenance margin grows by up to
   // half of its loss, and each position can lose 2 micro-USD more to rounding.
   int64_t compute_safe_move() const {
-    const Wide floor = std::max(is_under_water() ? 0 : get_required_margins().maintenance, margins.kept_profit);
-    const Wide slack = std::max<Wide>(margins.equity - floor - 2 * Wide{position_count}, 0);
+    const Wide required = std::max(is_under_water() ? 0 : get_required_margins().maintenance, floor);
+    const Wide slack = std::max<Wide>(margins.equity - required - 2 * Wide{position_count}, 0);
     // The cap keeps the levels of well-funded accounts from moving with every fill.
     return slack >= notional ? ratio_scale / 2
                              : clamp_to(divide_down(2 * slack * ratio_scale, 3 * notional), 0, ratio_scale / 2);
@@ -61,6 +62,11 @@ void index_position(State& state, AccountIndex account, Position& position, int6
   index.emplace(position.review_level, account);
 }
 
+// Sets the floor of `account` to `floor`, or to its `cross` equity if that is lower.
+void set_floor(Account& account, const Margins& cross, Wide floor) {
+  account.kept_profit_limit = clamp_to(std::min(floor, cross.equity), 0, max_money);
+}
+
 void queue_liquidation(State& state, AccountIndex index, int64_t priority) {
   const int64_t old_priority = std::exchange(state.accounts[index].liquidation_priority, priority);
   if (old_priority != no_level) state.liquidation_queue.erase({old_priority, index});
@@ -79,6 +85,9 @@ void review_account(State& state, AccountIndex index) {
   };
 
   GroupReview cross{get_cross_margins(state, account)};
+  // A correction or the cost of a closing fill can leave the equity below the floor.
+  set_floor(account, cross.margins, cross.margins.get_floor(account.kept_profit_limit));
+  cross.floor = account.kept_profit_limit;
   for (Position& position : account.positions) {
     if (position.size == 0) continue;
     if (!position.is_isolated()) {
@@ -128,14 +137,17 @@ bool discover_accounts(State& state, absl::FunctionRef<int64_t(const Market&, Si
   return true;
 }
 
-void queue_kept_profit_reviews(State& state, const Market& market) {
+void raise_equity_floors(State& state, const Market& market) {
   for (const Side side : both_sides) {
     const AccountSet& holders = market.holders[side];
     for (AccountIndex index = holders.find_from(0); index != no_index; index = holders.find_from(index + 1)) {
-      const Account& account = state.accounts[index];
-      if (account.open_position_count < 2) continue;
+      Account& account = state.accounts[index];
       const Position& position = *account.positions.find(market.id);
-      if (position.is_isolated() || compute_kept_profit(market, position) == 0) continue;
+      const Wide profit = position.is_isolated() ? 0 : compute_kept_profit(market, position);
+      if (profit == 0) continue;
+      const Margins& cross = get_cross_margins(state, account);
+      set_floor(account, cross, std::min<Wide>(cross.kept_profit - profit, account.kept_profit_limit) + profit);
+      if (account.open_position_count < 2) continue;
       if (!state.add_to_review_queue(index) && state.move.is_active()) state.move.changed_accounts.push_back(index);
     }
   }

@@ -121,7 +121,7 @@ void encode_deferred_work(Encoder& encoder, const State& state, const auto& flus
 
 void encode_account(Encoder& encoder, const Account& account) {
   encoder.write(account.cash, account.liquidation_priority, account.is_liquidating, account.used_ids,
-                account.id_run_threshold);
+                account.id_run_threshold, account.kept_profit_limit);
   encoder.write(static_cast<uint16_t>(
       std::ranges::count_if(account.positions, [](const Position& position) { return position.has_encoded_state(); })));
   for (const Position& position : account.positions) {
@@ -219,7 +219,8 @@ class StateDecoder {
     const AccountIndex index = state_.accounts.add({});
     Account& account = state_.accounts[index];
     decoder_.read(account.cash, account.liquidation_priority, account.is_liquidating, account.used_ids);
-    if (!is_old_format()) decoder_.read(account.id_run_threshold);
+    if (!is_old_format()) decoder_.read(account.id_run_threshold, account.kept_profit_limit);
+    check(is_within(account.kept_profit_limit, 0, max_money), "an account's limit of kept profit is out of range");
     check(account.id_run_threshold <= max_id_runs, "an account's threshold of id runs is out of range");
     check(is_within(account.cash, max_stored_money), "an account's cash is out of range");
     if (account.liquidation_priority != no_level) state_.liquidation_queue.emplace(account.liquidation_priority, index);

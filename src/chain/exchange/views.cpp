@@ -16,13 +16,16 @@ const Market& get_viewed_market(const State& state, MarketId id) {
 // What a group can lose before it is liquidated, at the time when the next marks are applied.
 struct Slack {
   Wide equity = 0;
+  Wide kept_profit_limit = 0;
   Wide maintenance = 0;
   Wide kept_profit = 0;
+  Wide exact_due_funding = 0;  // In 10^-9 micro-USD. `equity` counts it.
 
   void add_position(const State& state, const Position& position) {
     const Market& market = get_viewed_market(state, position.market);
-    const Wide funding =
-        compute_exact_funding(market, position) + position.size * state.markets[position.market].due_funding;
+    const Wide due_funding = position.size * state.markets[position.market].due_funding;
+    exact_due_funding += due_funding;
+    const Wide funding = compute_exact_funding(market, position) + due_funding;
     equity += compute_unrealized_pnl(market, position) - divide_up(funding, ppb_scale);
     maintenance +=
         market.compute_maintenance_margin(position.get_lots()) - compute_settled_maintenance(market, position);
@@ -40,8 +43,13 @@ Price compute_liquidation_price(const Market& market, const Position& position, 
   const Wide slack_at_zero =
       slack.equity - slack.maintenance + market.compute_maintenance_margin(position.get_lots()) - value;
   std::optional<Wide> signed_price;
-  if (slack.kept_profit > 0 && !market.keeps_profit)
-    signed_price = divide_up(value - std::max<Wide>(slack.equity - slack.kept_profit, 0), tick_value) - 1;
+  const Wide floor = std::min(slack.kept_profit - compute_kept_profit(market, position), slack.kept_profit_limit);
+  if (floor > 0) {
+    // The move that replaces a kept mark may take back this position's kept profit, whatever the floor.
+    const Wide own_profit = market.awaits_correction ? compute_frozen_gain(market, position, market.get_mark()) : 0;
+    const Wide correction = own_profit == 0 ? 0 : own_profit - divide_up(slack.exact_due_funding, ppb_scale);
+    signed_price = divide_up(value - std::max<Wide>({slack.equity - floor, correction, 0}), tick_value) - 1;
+  }
   for (const Tier& tier : market.tiers) {
     const Wide last_safe =
         divide_up(-slack_at_zero * bps_scale - tier.deduction, tick_value * (bps_scale - sign * tier.maintenance_bps));
@@ -89,7 +97,7 @@ Wide compute_balance(const Account& account) {
 protocol::AccountView make_account_summary(const State& state, AccountIndex account) {
   const Account& owner = state.accounts[account];
   Margins cross{.equity = owner.cash};
-  Slack cross_slack{owner.cash};
+  Slack cross_slack{owner.cash, owner.kept_profit_limit};
   for (const Position& position : owner.positions) {
     cross = cross + compute_cross_share(get_viewed_market(state, position.market), position);
     if (position.size != 0 && !position.is_isolated()) cross_slack.add_position(state, position);

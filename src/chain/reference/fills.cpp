@@ -82,7 +82,7 @@ bool Model::would_allow_fill(const Leg& leg, const PlaceOrder& order, int64_t pr
       return old_equity >= needed_equity && get_usable_equity(account, group) >= 0 && cross_spare >= 0;
     }
   }
-  if (const Integer kept = group ? 0 : get_valuation(account).kept_profit; kept > 0 && equity < kept) {
+  if (const Integer kept = group ? 0 : get_valuation(account).kept_profit; kept > 0 && equity < get_floor(account)) {
     if (old_equity >= kept || old_equity - equity > old_maintenance - maintenance) return false;
   }
   return equity >= get_initial(account, group) ||

@@ -46,7 +46,7 @@ Refusal Model::set_oracle_price(MarketId market, int64_t price) {
   if (listing.state == MarketState::paused && price != listing.report) return TradingRefusal::market_paused;
   if (const Refusal refusal = check_mark(market, price)) return refusal;
   invalidate_valuations();
-  if (time_ms_ / 86'400'000 > listing.mark_time_ms / 86'400'000 && listing.state != MarketState::paused) {
+  if (time_ms_ / 86'400'000 > listing.mark_time_ms / 86'400'000 && !listing.awaits_correction) {
     listing.daily_marks[1] = std::exchange(listing.daily_marks[0], {});
     listing.jump_marks[1] = std::exchange(listing.jump_marks[0], {});
   }
@@ -75,7 +75,11 @@ void Model::update_freeze(MarketId market) {
   invalidate_valuations();
   for (const int sign : {1, -1}) {
     for (const AccountIndex account : listing.holders[sign]) {
-      if (count_positions(account) < 2 || get_kept_profit(account, market) == 0) continue;
+      const Integer profit = get_kept_profit(account, market);
+      if (profit == 0) continue;
+      const Integer other_profit = get_valuation(account).kept_profit - profit;
+      set_floor(account, std::min(other_profit, traders_[account].kept_profit_limit) + profit);
+      if (count_positions(account) < 2) continue;
       add_to_review_queue(account);
       if (move_.step_count > 0) move_.changed_accounts.insert(account);
     }

@@ -211,6 +211,8 @@ class Model {
   Integer get_held_equity(AccountIndex account, MarketId market) const;
   Integer get_doubtful_gain(AccountIndex account, MarketId market, int64_t mark) const;
   Integer get_kept_profit(AccountIndex account, MarketId market) const;
+  Integer get_floor(AccountIndex account) const;
+  void set_floor(AccountIndex account, const Integer& floor);
   Integer get_spendable_equity(AccountIndex account, Group group) const;
   Integer get_usable_equity(AccountIndex account, Group group) const;
   TradingRefusal get_held_refusal(AccountIndex account) const;

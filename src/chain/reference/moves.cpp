@@ -40,7 +40,7 @@ std::optional<int64_t> Model::find_closing_step(AccountIndex account, Group grou
   }
   Integer floor = get_equity(account, group) - get_spendable_equity(account, group);
   if (is_correction) floor = std::clamp<Integer>(start + round_up(funding, billion) - corrected_profit, 0, floor);
-  if (is_correction && start + gain - loss >= floor) floor = 0;
+  if (start + gain - loss >= floor) floor = 0;
   start -= floor;
   if (!is_moving || start >= loss) return std::nullopt;
 
@@ -141,10 +141,11 @@ bool Model::continue_move() {
 void Model::update_marks() {
   if (move_.step_count == 0 && !is_review_behind_) start_move();
   if (move_.step_count > 0 && !continue_move()) return;
+  const bool is_complete = move_.step == move_.step_count;
   move_ = {};
   for (size_t market = 0; market < listings_.size(); ++market) {
     Listing& listing = listings_[market];
-    if (is_trusted(market) && (listing.move_ticks != 0 || listing.mark == listing.report))
+    if (is_trusted(market) && ((is_complete && listing.move_ticks != 0) || listing.mark == listing.report))
       listing.awaits_correction = false;
     listing.move_ticks = 0;
     listing.move_funding = 0;

@@ -74,6 +74,7 @@ void Model::review_account(AccountIndex account) {
   Trader& trader = traders_[account];
   std::set<int64_t> priorities;
   bool is_healthy = true;
+  set_floor(account, get_floor(account));
   for (const Group group : list_groups(account)) {
     const std::vector<MarketId> markets = list_markets(account, group);
     if (!markets.empty()) set_levels(account, group, markets);

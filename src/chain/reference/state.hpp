@@ -96,6 +96,7 @@ struct FiredSwitch {
 
 struct Trader {
   Integer cash;
+  Integer kept_profit_limit;  // The kept profit that the cross equity covered when its marks froze.
   // Only Model::set_holding() changes it. An entry's address is stable until the next block begins.
   std::map<MarketId, Holding> holdings;
   mutable Valuation valuation;  // A cache, valid while `valuation_epoch` is the model's.

@@ -40,10 +40,19 @@ Integer Model::get_kept_profit(AccountIndex account, MarketId market) const {
   return get_doubtful_gain(account, market, listings_[market].mark);
 }
 
+// The cross equity that the account's losses must leave.
+Integer Model::get_floor(AccountIndex account) const {
+  return std::min(get_valuation(account).kept_profit, traders_[account].kept_profit_limit);
+}
+
+void Model::set_floor(AccountIndex account, const Integer& floor) {
+  traders_[account].kept_profit_limit = std::clamp<Integer>(get_equity(account, Group()), 0, floor);
+}
+
 // What the group can lose before its positions with a fresh mark close.
 Integer Model::get_spendable_equity(AccountIndex account, Group group) const {
   const Integer equity = get_equity(account, group);
-  return group ? equity : equity - std::clamp<Integer>(equity, 0, get_valuation(account).kept_profit);
+  return group ? equity : equity - std::clamp<Integer>(equity, 0, get_floor(account));
 }
 
 Integer Model::get_usable_equity(AccountIndex account, Group group) const {
