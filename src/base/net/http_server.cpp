@@ -65,6 +65,12 @@ class HttpSession : public std::enable_shared_from_this<HttpSession> {
     set_option(asio::detail::socket_option::integer<IPPROTO_TCP, TCP_NOTSENT_LOWAT>(max_kernel_unsent_bytes));
   }
 
+  // Runs on the accepting thread. The slot is evictable at once, or one batch of accepts could fill the table.
+  void start() {
+    mark_waiting(0);
+    connection_.mailbox->post([self = shared_from_this()] { self->read_request(); });
+  }
+
   void read_request() {
     parser_.emplace(connection_.options.max_header_bytes, connection_.options.max_body_bytes);
     mark_waiting(0);
@@ -311,10 +317,10 @@ class BeastServer final : public HttpServer {
     Address remote_address = to_address(socket.remote_endpoint(ignored));
     auto slot = connections_.add_connection(remote_address.host);
     if (!slot) return refuse_connection(socket, options_.max_connection_count);
-    auto session = std::make_shared<HttpSession>(
+    const auto session = std::make_shared<HttpSession>(
         HttpConnection{HttpStream(std::move(socket)), options_, worker.mailbox, std::move(slot)}, handler_,
         std::move(remote_address));
-    asio::post(worker.context, [session = std::move(session)] { session->read_request(); });
+    session->start();
   }
 
   HttpServerOptions options_;
