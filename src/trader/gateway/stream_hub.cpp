@@ -9,6 +9,9 @@ namespace tuvalo::gateway {
 namespace {
 
 constexpr size_t max_topic_count = 1'024;
+// Of all connections. Market streams need no API key, and each costs memory and time on a thread that accounts share.
+constexpr size_t max_market_subscription_count = 262'144;
+constexpr size_t max_user_connection_count = 256;
 
 std::vector<std::string> split_names(std::string_view text) {
   std::vector<std::string> names;
@@ -108,16 +111,30 @@ ApiResult<> StreamHub::subscribe(const ConnectionPtr& connection, const std::vec
     if (is_market_topic(topic)) TUVALO_TRY(parse_market_topic(topic));
   }
   const std::lock_guard lock(mutex_);
+  size_t market_subscription_count = market_subscription_count_;
   for (const std::string& topic : added) {
-    if (is_market_topic(topic)) continue;
+    const bool is_new = !connection->topics.contains(topic);
+    if (is_market_topic(topic)) {
+      if (is_new && ++market_subscription_count > max_market_subscription_count) {
+        return make_api_error(ErrorCode::too_many_requests,
+                              "All connections together can have at most {} market streams.",
+                              max_market_subscription_count);
+      }
+      continue;
+    }
     const UserStream* stream = find_user_stream(topic);
     if (stream == nullptr) return make_api_error(ErrorCode::invalid_listen_key, "This listenKey does not exist.");
     if (stream->error_) return tl::unexpected(*stream->error_);
+    if (is_new && stream->subscribers_.size() >= max_user_connection_count) {
+      return make_api_error(ErrorCode::too_many_requests, "A listenKey can have at most {} connections.",
+                            max_user_connection_count);
+    }
   }
   std::set<std::string> merged = connection->topics;
   merged.insert(added.begin(), added.end());
   if (merged.size() > max_topic_count) return make_limit_error();
   connection->topics = std::move(merged);
+  market_subscription_count_ = market_subscription_count;
   for (const std::string& topic : added)
     (is_market_topic(topic) ? market_subscribers_[topic] : find_user_stream(topic)->subscribers_).insert(connection);
   return {};
@@ -128,7 +145,7 @@ void StreamHub::unsubscribe(const ConnectionPtr& connection, const std::vector<s
   for (const std::string& topic : topics) {
     if (connection->topics.erase(topic) == 0) continue;
     if (const auto found = market_subscribers_.find(topic); found != market_subscribers_.end()) {
-      found->second.erase(connection);
+      market_subscription_count_ -= found->second.erase(connection);
       if (found->second.empty()) market_subscribers_.erase(found);
     } else if (UserStream* stream = find_user_stream(topic)) {
       stream->subscribers_.erase(connection);

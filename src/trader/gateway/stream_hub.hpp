@@ -59,6 +59,7 @@ class StreamHub {
 
   mutable std::mutex mutex_;
   std::map<std::string, Subscribers> market_subscribers_;  // No set is empty.
+  size_t market_subscription_count_ = 0;
   std::map<crypto::Hash, UserStream*> user_streams_;
 };
 

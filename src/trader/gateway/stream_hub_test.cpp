@@ -55,5 +55,26 @@ TEST_F(StreamHubTest, AFailedHandshakeLeavesNoSubscriber) {
   EXPECT_FALSE(stream.has_user_connections());
 }
 
+TEST_F(StreamHubTest, LimitsTheConnectionsOfAListenKey) {
+  std::deque<UpgradeResponder> others;
+  const auto open_stream = [&] { return hub.accept({.topics = {stream.get_listen_key()}}, others.emplace_back()); };
+  for (int count = 1; count < 256; ++count) ASSERT_TRUE(open_stream());
+  EXPECT_EQ(open_stream().error().code, ErrorCode::too_many_requests);
+  others.pop_front();
+  EXPECT_TRUE(open_stream());
+}
+
+TEST_F(StreamHubTest, LimitsTheMarketStreamsOfAllConnections) {
+  StreamRequest request;
+  for (int index = 0; index < 1'024; ++index) request.topics.push_back(fmt::format("market{}@markPrice", index));
+  std::deque<UpgradeResponder> others;
+  for (int count = 0; count < 256; ++count) ASSERT_TRUE(hub.accept(request, others.emplace_back()));
+  EXPECT_EQ(hub.accept({.topics = {"!contractInfo"}}, others.emplace_back()).error().code,
+            ErrorCode::too_many_requests);
+  EXPECT_TRUE(hub.accept({.topics = {stream.get_listen_key()}}, others.emplace_back()));
+  others.pop_front();
+  EXPECT_TRUE(hub.accept(request, others.emplace_back()));
+}
+
 }  // namespace
 }  // namespace tuvalo::gateway
