@@ -22,6 +22,7 @@ at the time of writing. `make format` generates this index.
 - [Bundles in the C++ SDK, the gateway and the load generator](decisions/bundles-in-the-cpp-sdk.md)
 - [Execution by bundles, atomic bundles and compact updates](decisions/bundle-execution.md)
 - [Bundles: padded at rest, unpadded between validators](decisions/bundle-format.md)
+- [Review of the tests that changed with bundles and heartbeats](decisions/bundle-test-review.md)
 - [Pre-confirming a burst](decisions/burst-latency.md)
 - [What floods of reads and bulk work cost other traders](decisions/bystanders.md)
 - [Cancels of resting orders execute first](decisions/cancels-first.md)
@@ -58,6 +59,7 @@ at the time of writing. `make format` generates this index.
 - [A safe retry after a power loss, without a disk wait](decisions/gateway-durability.md)
 - [Where the gateway's added time goes](decisions/gateway-latency.md)
 - [What a gateway's lists say about rows that it lacks](decisions/gateway-list-completeness.md)
+- [One gateway for many accounts](decisions/gateway-many-accounts.md)
 - [Heartbeats: results certify state and absence](decisions/heartbeats.md)
 - [Checking histories](decisions/history-check.md)
 - [History segments and pruning](decisions/history-segments.md)
@@ -227,6 +229,8 @@ at the time of writing. `make format` generates this index.
 - [C61: a first validator that never sends a heartbeat is kept](bugs/c61-first-validator-sends-no-heartbeat.md)
 - [C62: a failed connect hid the only validator's answer](bugs/c62-connect-error-hides-the-height.md)
 - [C63: a validator that replayed the chain slowly could hide updates without bound](bugs/c63-lagging-validator-hides-updates.md)
+- [C64: a lagging validator disconnected a client that could reach no other](bugs/c64-only-reachable-validator-lags.md)
+- [C65: late outcomes kept a client on a validator that refused every order](bugs/c65-late-outcomes-keep-a-refusing-validator.md)
 - [D1: a debited withdrawal had no proof](bugs/d1-unprovable-withdrawal.md)
 - [D2: history left with the old validator set](bugs/d2-history-lost-with-the-old-set.md)
 - [D3: the backfill gave up while the only holder was down](bugs/d3-backfill-gave-up.md)
@@ -308,6 +312,13 @@ at the time of writing. `make format` generates this index.
 - [G45: replies lack fields that NautilusTrader requires (open)](bugs/g45-binance-fields.md)
 - [G46: python-binance and Hummingbot need more than changed URLs (open)](bugs/g46-binance-ping.md)
 - [G47: ccxt's WebSocket methods failed with their documented options](bugs/g47-ccxt-websocket-options-refused.md)
+- [G48: after a restart, an API key reached another account](bugs/g48-duplicate-account-wins-after-restart.md)
+- [G49: a reused name gave its old API key the new account](bugs/g49-reused-name-keeps-api-key.md)
+- [G50: two gateways could write one journal](bugs/g50-hosted-journal-has-no-lock.md)
+- [G51: connections without an API key stopped accounts](bugs/g51-connections-stop-accounts.md)
+- [G52: WebSocket clients that do not read could exhaust the gateway's memory](bugs/g52-websocket-queues-have-no-total.md)
+- [G53: the gateway ignored misnamed key files without a message](bugs/g53-misnamed-key-files-ignored-silently.md)
+- [G54: one client's subscriptions delayed every account](bugs/g54-subscriptions-have-no-total.md)
 - [K1: an order was dropped although its leader kept the promise](bugs/k1-stream-wait.md)
 - [K2: A long outage lost trades and invented prices](bugs/k2-outage-loses-trades.md)
 - [K3: Orders stayed unknown in the gateway](bugs/k3-gateway-unknown-orders.md)
@@ -432,6 +443,7 @@ at the time of writing. `make format` generates this index.
 - [V60: `tuvalo status` counted one node for two validators](bugs/v60-status-counts-another-node.md)
 - [V61: two sources that froze in a spike outvoted the one that returned from it](bugs/v61-frozen-spike-outvotes-returning-source.md)
 - [V62: the HTTP client took a reply with status 103 for the final one](bugs/v62-informational-reply-taken-as-final.md)
+- [V63: a burst of idle connections got a prompt client refused](bugs/v63-accept-batch-fills-the-connection-table.md)
 - [W1: The ticket executed a resent order twice](bugs/w1-ticket-repeats-order.md)
 - [W2: The error of a repeated request was shown as a refusal](bugs/w2-browser-repeats-request.md)
 - [W3: An unresolved id swallowed a later order](bugs/w3-unresolved-id-swallows-order.md)
@@ -517,4 +529,4 @@ at the time of writing. `make format` generates this index.
 - [X63: many interleaved counters that skip ids lose a few (open)](bugs/x63-many-skipping-counters-lose-ids.md)
 - [X64: one paused market's kept profit made another's wrong mark final](bugs/x64-kept-profit-stops-a-correction.md)
 - [X65: profit at a wrong mark that no pause keeps pays for another market's loss (open)](bugs/x65-unpaused-wrong-mark-pays-other-loss.md)
-- [X66: an account below its kept profit closes at the top of a spike (open)](bugs/x66-account-below-kept-profit-closes-at-spike.md)
+- [X66: an account below its kept profit closed at the top of a spike](bugs/x66-account-below-kept-profit-closes-at-spike.md)

@@ -63,3 +63,16 @@ An account with neither quota nor floor draws on the allowance that all unfunded
 `tuvalo_peer_sent_bytes_total` and `tuvalo_peer_received_bytes_total` were public, and now follow from the sizes of bundles. They moved to the operator
 listener, because an operator needs the true values and a padded count would be useless for sizing links.
 `LinkageTest.PaddingHidesBundlesAndTheKindsOfTheirActions` trains on the published bytes, and detects zeros in place of the padding.
+
+## Gain
+
+By itself, on 21 hosts at 150,000 orders/s ([the runs](where-the-time-goes.md#with-bundles)): one build with and without `--max-bundle-size 1` received 163 against 298 bytes per order from peers, and had
+a first promise of 4.7-7.0 / 29-67 ms against 9.9 / 91 (one run). [The figures on one machine](../../docs/performance.md#one-machine) are of `ffab15be`, with all of this version's changes. That machine
+gave release 0.5.0 a quarter of the 272,000 orders/s that another had, so it says nothing of the targets. Its 21 validators made 10-13 blocks/s, and the cause was not profiled.
+
+## What the port broke
+
+- The audit counted a registration's three slots as three unknown orders. It then called every wrong result "cannot be verified", which passes without `--strict`. The planted violations
+  matched that text too. They now require "violated".
+- The leak test searched account updates for fixed-width integers, which they no longer hold. Its control found that.
+- The fuzzer's mutator left a null batch in `BatchMessage`, and signed for version 2 what a bundle cannot encode.
