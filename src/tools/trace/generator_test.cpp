@@ -135,7 +135,7 @@ TEST(Generator, CascadeHasTheSameStateHashEverywhere) {
   const auto source = make_workload({Profile::cascade, 2'000, 20, 1, 10'000'000, {{0, 10'000}}}).value();
   const ReplayReport report = replay_source(*source, {}).value();
   EXPECT_GE(report.refusal_counts.size(), 2);
-  EXPECT_EQ(to_hex(report.state_hash), "2dc0055eec871301e9b4c4ee6f2de66daffc90a8b17b77d6d72be58600db175e");
+  EXPECT_EQ(to_hex(report.state_hash), "956643178e600e350b29e058d17d7b4515e6e125d3dcfacdcbb39be2b664a497");
 }
 
 TEST(Generator, InvalidOptionsAreNamed) {
