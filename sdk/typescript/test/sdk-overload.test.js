@@ -214,11 +214,20 @@ test("drops form a streak until an order is saved", () => {
 
 test("an action that awaits another lives at least as long", async (context) => {
   const { trader, headers } = await connectWithoutIngress(context, "direct");
-  for (const expiryBlocks of [20, 1]) trader.submitOperation(cancelAll, expiryBlocks);
-  trader.cancelOrder({ clientOrderId: 1n, market: 0 }, 2);
-  await waitUntil("the actions were sent", () => headers.length >= 3);
+  // While results are late, the limit of 40 blocks shortens the first action's life.
+  const heights = await waitUntil("the actions are signed below that limit", async () => {
+    const headHeight = trader.getStatus().height;
+    const lastSequence = headers.reduce((last, { firstSequence }) => Math.max(last, Number(firstSequence)), 0);
+    const handles = [20, 1].map((expiryBlocks) => trader.submitOperation(cancelAll, expiryBlocks));
+    handles.push(trader.cancelOrder({ clientOrderId: 1n, market: 0 }, 2));
+    const findHeight = (offset) =>
+      headers.find(({ firstSequence }) => Number(firstSequence) === lastSequence + offset)?.expiry.height;
+    await Promise.all(handles.map((handle) => handle.waitUntilFinal(timeoutMs)));
+    const sentHeights = [1, 2, 3].map(findHeight);
+    return !sentHeights.includes(undefined) && sentHeights[0] < headHeight + 40n && sentHeights;
+  });
   assert.deepEqual(
-    headers.slice(0, 3).map(({ expiry }) => expiry.height - headers[0].expiry.height),
+    heights.map((height) => height - heights[0]),
     [0n, 0n, -18n],
   );
 });
