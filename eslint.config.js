@@ -20,4 +20,12 @@ export default defineConfig(
       "@typescript-eslint/restrict-template-expressions": ["error", { allowNumber: true }],
     },
   },
+  {
+    files: ["sdk/typescript/src/**/*.ts"],
+    ignores: ["sdk/typescript/src/platform/**"],
+    rules: {
+      "no-restricted-imports": ["error", { patterns: [{ group: ["node:*"], message: 'Use "#platform".' }] }],
+      "no-restricted-globals": ["error", "Buffer", "process", "setImmediate"],
+    },
+  },
 );

@@ -1,5 +1,5 @@
 // Runs the trader's protocol for one account: sends signed orders, verifies every answer, closes gaps and proves drops.
-import { setTimeout as sleep } from "node:timers/promises";
+import { sleep } from "#platform";
 
 import { equalBytes } from "@noble/curves/utils.js";
 

@@ -1,4 +1,6 @@
 // Packs an encoded action into the slots of a bundle, as docs/protocol.md specifies.
+import { allocateBytes } from "#platform";
+
 import { slotSize } from "./crypto/bundle.js";
 
 const groupSize = 8;
@@ -25,7 +27,7 @@ export function packAction(encoded: Uint8Array): Uint8Array {
     }
     packed[maskIndex] = mask;
   }
-  const slots = Buffer.allocUnsafe(slotSize * Math.ceil(size / slotSize));
+  const slots = allocateBytes(slotSize * Math.ceil(size / slotSize));
   for (let index = 0; index < slots.length; ++index) slots[index] = index < size ? (packed[index] as number) : 0;
   return slots;
 }

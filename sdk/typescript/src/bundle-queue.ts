@@ -1,6 +1,8 @@
 // Holds submitted actions until the next packet is due, and then signs them as bundles, in order. An action gets its
 // expiry when it is signed, so the end of a long burst is as fresh as its start. Each turn of the event loop handles one
 // packet, so replies are read and the chain's head stays current during a burst.
+import { scheduleImmediate } from "#platform";
+
 import type { ActionStream } from "./action-stream.js";
 import type { BundleSigner, Submission } from "./bundle-signer.js";
 import { maxBundleSlotCount } from "./crypto/bundle.js";
@@ -78,7 +80,7 @@ export class BundleQueue {
   scheduleSigning(): void {
     if (this.isScheduled || this.length === 0) return;
     this.isScheduled = true;
-    setImmediate(() => {
+    scheduleImmediate(() => {
       this.isScheduled = false;
       this.sendPacket(performance.now());
     });

@@ -3,7 +3,7 @@ import { randomBytes } from "@noble/hashes/utils.js";
 
 import { requiresPredecessorFlag } from "./action-slots.js";
 import type { ActionStream, StreamPosition } from "./action-stream.js";
-import { joinBytes } from "./bytes.js";
+import { joinBytes } from "#platform";
 import { encode } from "./codec.js";
 import { formatOrderId, saltSize, signBundle, slotSize } from "./crypto/bundle.js";
 import { Prover } from "./crypto/proof.js";

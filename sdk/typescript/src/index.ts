@@ -32,3 +32,4 @@ export type { Amendment, BatchOperation, Operation, OrderRequest } from "./submi
 export type { BatchOptions, SubmitOptions, TraderEvents, TraderOptions, TraderStatus } from "./trader.js";
 export type { TlsCertificate } from "./endorsement.js";
 export type { OpenTransport, Transport, TransportOptions } from "./transport.js";
+export type { WebSocketOptions } from "./websocket-transport.js";

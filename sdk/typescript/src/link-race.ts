@@ -1,5 +1,5 @@
 // Finds a server that answers, without waiting for the timeouts of silent ones.
-import { setTimeout as sleep } from "node:timers/promises";
+import { sleep } from "#platform";
 
 import { toError } from "./errors.js";
 import { ValidatorLink } from "./validator-link.js";

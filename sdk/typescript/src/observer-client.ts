@@ -1,4 +1,6 @@
 // An observer's binary HTTP endpoints. Replies are decoded here, and verified by the caller.
+import { concatBytes } from "@noble/hashes/utils.js";
+
 import type { ChainVerifier } from "./chain-verifier.js";
 import { decode, list } from "./codec.js";
 import type { Codec } from "./codec.js";
@@ -28,12 +30,20 @@ export class ObserverClient {
     });
     const chunks: Uint8Array[] = [];
     let size = 0;
-    for await (const chunk of (response.body ?? []) as AsyncIterable<Uint8Array>) {
-      if ((size += chunk.length) > maxReplySize) throw new Error(`the reply to ${path} exceeds ${maxReplySize} bytes`);
+    // Not every browser can iterate over a stream.
+    const reader = response.body?.getReader();
+    for (let chunk; (chunk = (await reader?.read())?.value as Uint8Array | undefined);) {
+      if ((size += chunk.length) > maxReplySize) {
+        await reader?.cancel();
+        throw new Error(`the reply to ${path} exceeds ${maxReplySize} bytes`);
+      }
       chunks.push(chunk);
     }
-    const bytes = Buffer.concat(chunks);
-    if (!response.ok) throw new Error(`${path} returned status ${response.status}: ${bytes.toString("utf8", 0, 200)}`);
+    const bytes = concatBytes(...chunks);
+    if (!response.ok)
+      throw new Error(
+        `${path} returned status ${response.status}: ${new TextDecoder().decode(bytes.subarray(0, 200))}`,
+      );
     return decode(codec, bytes);
   }
 

@@ -1,4 +1,6 @@
 // Seals signed bundles, and sends them to the ingress and, on the direct path, to the next leaders.
+import { scheduleImmediate } from "#platform";
+
 import { EnvelopeSealer } from "./crypto/envelope.js";
 import { LeaderLinks } from "./leader-links.js";
 import type { LeaderListener } from "./leader-links.js";
@@ -192,10 +194,10 @@ export class OrderSender {
     return overdue;
   }
 
-  /** Timers run before sockets are read. `setImmediate` runs after, so a reply that has arrived is not overdue. */
+  /** Timers run before sockets are read. `scheduleImmediate` runs after, so a reply that has arrived is not overdue. */
   private scheduleHedge(): void {
     clearTimeout(this.timer);
-    this.timer = setTimeout(() => setImmediate(() => this.sendBundles([])), hedgeDelayMs);
+    this.timer = setTimeout(() => scheduleImmediate(() => this.sendBundles([])), hedgeDelayMs);
   }
 
   private sealBundle(bundle: SentBundle): Uint8Array {

@@ -3,7 +3,7 @@
 import { equalBytes } from "@noble/curves/utils.js";
 
 import { ActionStream } from "./action-stream.js";
-import { formatHex } from "./bytes.js";
+import { formatHex } from "#platform";
 import { maxExpiryBlocks } from "./chain-head.js";
 import { HeldPromises } from "./held-promises.js";
 import { OrderIndex } from "./order-index.js";

@@ -1,4 +1,6 @@
 // The package's functions, each behind the check of its arguments. Code inside the package calls the unchecked ones.
+import * as platform from "#platform";
+
 import * as accountIds from "./account-id.js";
 import {
   anyBigInt,
@@ -7,6 +9,7 @@ import {
   anyFunction,
   anyString,
   anyValue,
+  arrayOf,
   checked,
   integerIn,
   objectOf,
@@ -19,7 +22,8 @@ import * as decimals from "./decimal.js";
 import { accountId, viewerKey } from "./key-checks.js";
 import type { Decimal } from "./schema/trading.js";
 import * as statements from "./statement.js";
-import * as transports from "./transport.js";
+import type * as transports from "./transport.js";
+import * as webSockets from "./websocket-transport.js";
 
 const codec = satisfying("a codec", (value) => typeof (value as { read?: unknown } | null)?.read === "function");
 const unit = objectOf<Decimal>({
@@ -73,4 +77,13 @@ export const openTlsTransport = checked({
     onPartialFrame: optional(anyFunction),
     onClose: anyFunction,
   }),
-})(transports.openTlsTransport);
+})(platform.openTlsTransport);
+
+export const createWebSocketTransport = checked({
+  options: optional(
+    objectOf<webSockets.WebSocketOptions>({
+      relayUrls: optional(arrayOf(anyString)),
+      webSocketClass: optional(anyFunction),
+    }),
+  ),
+})(webSockets.createWebSocketTransport);

@@ -2,8 +2,7 @@
 //
 // Reply timeouts count timer ticks instead of wall time. A blocked event loop runs no ticks, so a busy program does not
 // mistake the replies that it has not read for a silent validator.
-import { randomInt } from "node:crypto";
-import { setTimeout as sleep } from "node:timers/promises";
+import { drawInteger, sleep } from "#platform";
 
 import { AnswerMonitor, confirmationTimeoutMs } from "./answer-monitor.js";
 import { drawBackoffMs } from "./backoff.js";
@@ -149,7 +148,7 @@ export class Session {
       for (let failureCount = 0; verifier.latestEpoch >= 1;) {
         const { validators } = verifier.getCommittee();
         if (failureCount === validators.length) break;
-        const after = previousIndex ?? (validators[randomInt(validators.length)] as ValidatorInfo).index;
+        const after = previousIndex ?? (validators[drawInteger(validators.length)] as ValidatorInfo).index;
         const responsive = validators.filter(({ index }) => this.responsiveValidators.has(index) && index !== after);
         // Only the first attempt prefers them, so validators that answer but do not serve cannot hold the client.
         const candidates = failureCount === 1 && responsive.length > 0 ? responsive : validators;
@@ -160,7 +159,7 @@ export class Session {
         if (hasServed) failedRoundCount = 0;
       }
       // It rejects when the session stops.
-      await sleep(drawBackoffMs(failedRoundCount), undefined, { signal: this.abortController.signal }).catch(() => {});
+      await sleep(drawBackoffMs(failedRoundCount), this.abortController.signal).catch(() => {});
     }
   }
 

@@ -3,7 +3,7 @@
 // No heartbeat covers an unregistered account, used ids or a long list of orders. Such a read goes on until more than a
 // third of stake has given the same answer at the same height. Validators answer with the digest of a long snapshot, of
 // which one copy is then fetched. See journal/decisions/heartbeats.md.
-import { setTimeout as sleep } from "node:timers/promises";
+import { sleep } from "#platform";
 
 import { equalBytes } from "@noble/curves/utils.js";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";

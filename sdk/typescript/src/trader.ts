@@ -1,6 +1,5 @@
 // The SDK's interface for one account. Everything that it reports is verified from the chain id.
-import { EventEmitter } from "node:events";
-import { setTimeout as sleep } from "node:timers/promises";
+import { EventEmitter, openDefaultTransport, sleep } from "#platform";
 
 import { AccountClient } from "./account-client.js";
 import {
@@ -46,7 +45,7 @@ import {
   makePlacement,
 } from "./submission.js";
 import type { Amendment, BatchOperation, EncodedBatch, Operation, OrderRequest } from "./submission.js";
-import { openTlsTransport, parseAddress } from "./transport.js";
+import { parseAddress } from "./transport.js";
 import type { OpenTransport } from "./transport.js";
 import type { LinkContext, ValidatorLink } from "./validator-link.js";
 
@@ -74,7 +73,7 @@ export interface TraderOptions {
   readonly queueTimeoutMs?: number;
   /** How long `connect` and each read may take. The default is 10,000. */
   readonly timeoutMs?: number;
-  /** Replaces the TLS connection, as for a proxy or a test. */
+  /** The default is TLS in Node.js, and a WebSocket to each validator in a browser. See `createWebSocketTransport`. */
   readonly openTransport?: OpenTransport;
 }
 
@@ -186,7 +185,7 @@ export class Trader extends EventEmitter<TraderEvents> {
     (this as EventEmitter).on("newListener", (name) => typeof name === "symbol" || checkEventName(name, "the event"));
     if (options.seeds.length === 0) throw new Error("seeds must hold at least one validator's address");
     options.seeds.forEach(parseAddress);
-    const { signer, openTransport = openTlsTransport, promisePath = "automatic" } = options;
+    const { signer, openTransport = openDefaultTransport, promisePath = "automatic" } = options;
     const verifier = new ChainVerifier(options.chainId, options.checkpoint);
     if (options.resumeAfter !== undefined && options.resumeAfter < verifier.skippedHeight) {
       throw new RangeError(

@@ -1,13 +1,10 @@
-// Length-prefixed frames over TLS 1.3, with a check of the server's certificate by the caller.
-import { once } from "node:events";
-import { connect } from "node:tls";
-import type { TLSSocket } from "node:tls";
+// What a trader needs of a connection to a validator, and the length-prefixed frames that every transport carries.
+import { concatBytes } from "@noble/hashes/utils.js";
 
-import { encode, u32 } from "./codec.js";
 import type { TlsCertificate } from "./endorsement.js";
 
 export interface Transport {
-  /** The TLS exporter value of RFC 9266, which a login signs. */
+  /** What a login signs: the TLS exporter value of RFC 9266, or the Noise handshake hash. */
   readonly channelBinding: Uint8Array;
   sendFrame(frame: Uint8Array): void;
 }
@@ -37,57 +34,42 @@ export function parseAddress(address: string): { host: string; port: number } {
   return { host, port: Number(port) };
 }
 
-function receiveFrames(socket: TLSSocket, { onFrame, onPartialFrame }: TransportOptions): void {
-  let header: number | undefined;
-  socket.on("readable", () => {
-    while (!socket.destroyed) {
-      const size = header === undefined ? lengthSize : header % closeFlag;
-      if (size === 0 || size > maxFrameSize) {
-        socket.destroy(new Error(`a frame has ${size} bytes, outside 1 to ${maxFrameSize}`));
-        return;
-      }
-      const bytes = socket.read(size) as Buffer | null;
-      if (bytes?.length !== size) return header === undefined ? undefined : onPartialFrame?.();
-      if (header === undefined) {
-        header = bytes.readUInt32LE();
-      } else if (header >= closeFlag) {
-        socket.destroy(new Error(`the validator closed the connection: ${bytes.toString()}`));
-      } else {
-        header = undefined;
-        onFrame(bytes);
-      }
+/** Splits a decrypted stream into frames. A frame is copied only if it spans several inputs. */
+export class FrameReader {
+  private parts: Uint8Array[] = [];
+  private bufferedSize = 0;
+  /** The bytes that the next header or frame needs, counted from the start of `parts`. */
+  private requiredSize = lengthSize;
+
+  constructor(private readonly options: Pick<TransportOptions, "onFrame" | "onPartialFrame">) {}
+
+  /** Throws the cause of the stream's end, if `input` has one. */
+  addBytes(input: Uint8Array): void {
+    this.parts.push(input);
+    this.bufferedSize += input.length;
+    if (this.bufferedSize >= this.requiredSize) {
+      const rest = this.deliverFrames(this.parts.length === 1 ? input : concatBytes(...this.parts));
+      this.parts = rest.length === 0 ? [] : [rest];
+      this.bufferedSize = rest.length;
     }
-  });
-}
-
-function readCertificate(socket: TLSSocket): TlsCertificate {
-  const certificate = socket.getPeerX509Certificate();
-  if (certificate?.publicKey.asymmetricKeyType !== "ed25519") throw new Error("the server's TLS key is not Ed25519");
-  const [, endorsement = ""] = /^URI:tuvalo:([0-9a-f]+)/.exec(certificate.subjectAltName ?? "") ?? [];
-  return {
-    tlsKey: Buffer.from(certificate.publicKey.export({ format: "jwk" }).x ?? "", "base64url"),
-    endorsement: Buffer.from(endorsement, "hex"),
-  };
-}
-
-export const openTlsTransport: OpenTransport = async (options) => {
-  const { address, checkCertificate, signal, onClose } = options;
-  signal.throwIfAborted();
-  // The certificate is self-signed, so checkCertificate replaces the usual chain and name checks.
-  const socket = connect({ ...parseAddress(address), minVersion: "TLSv1.3", rejectUnauthorized: false });
-  signal.addEventListener("abort", () => socket.destroy());
-  socket.setNoDelay().on("error", onClose);
-  socket.on("close", () => onClose(new Error("the connection closed")));
-  await once(socket, "secureConnect", { signal });
-  try {
-    checkCertificate(readCertificate(socket));
-  } catch (error) {
-    socket.destroy();
-    throw error;
+    if (this.bufferedSize >= lengthSize) this.options.onPartialFrame?.();
   }
-  receiveFrames(socket, options);
-  return {
-    channelBinding: socket.exportKeyingMaterial(32, "EXPORTER-Channel-Binding", Buffer.alloc(0)),
-    sendFrame: (frame) => socket.write(Buffer.concat([encode(u32, frame.length), frame])),
-  };
-};
+
+  /** Returns the bytes after the last whole frame. */
+  private deliverFrames(bytes: Uint8Array): Uint8Array {
+    const view = new DataView(bytes.buffer, bytes.byteOffset, bytes.length);
+    for (let offset = 0; ; offset += this.requiredSize) {
+      this.requiredSize = lengthSize;
+      if (bytes.length - offset < lengthSize) return bytes.subarray(offset);
+      const header = view.getUint32(offset, true);
+      const size = header % closeFlag;
+      if (size === 0 || size > maxFrameSize) throw new Error(`a frame has ${size} bytes, outside 1 to ${maxFrameSize}`);
+      this.requiredSize += size;
+      if (bytes.length - offset < this.requiredSize) return bytes.subarray(offset);
+      const frame = bytes.subarray(offset + lengthSize, offset + this.requiredSize);
+      if (header >= closeFlag)
+        throw new Error(`the validator closed the connection: ${new TextDecoder().decode(frame)}`);
+      this.options.onFrame(frame);
+    }
+  }
+}

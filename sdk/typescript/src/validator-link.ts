@@ -97,7 +97,7 @@ export class ValidatorLink {
   async open(address: string, consensusKey: Uint8Array | undefined, timeoutMs: number): Promise<MessageOf<"status">> {
     const { verifier, openTransport } = this.context;
     const { signal } = this.abortController;
-    const timer = this.closeAfter(timeoutMs, "TLS handshake");
+    const cancelTimeout = this.closeAfter(timeoutMs, "TLS handshake");
     let checkedCertificate: TlsCertificate | undefined;
     const checkCertificate = (certificate: TlsCertificate) => {
       if (consensusKey !== undefined) verifyEndorsement(verifier, consensusKey, certificate);
@@ -118,7 +118,7 @@ export class ValidatorLink {
       this.close(toError(error));
       throw signal.reason;
     } finally {
-      clearTimeout(timer);
+      cancelTimeout();
     }
     const knownEpoch = verifier.latestEpoch < 0 ? undefined : verifier.latestEpoch;
     const hello = {
@@ -177,18 +177,18 @@ export class ValidatorLink {
     const kinds: ValidatorMessage["kind"][] = Array.isArray(kind) ? kind : [kind];
     return new Promise<MessageOf<Kind>>((resolve, reject) => {
       this.abortController.signal.throwIfAborted();
-      const timer = this.closeAfter(timeoutMs, kinds.join(" or "));
+      const cancelTimeout = this.closeAfter(timeoutMs, kinds.join(" or "));
       this.waiters.add({
         kinds,
         accept(message) {
           if (!kinds.includes(message.kind) || ("requestId" in message && message.requestId !== requestId))
             return false;
-          clearTimeout(timer);
+          cancelTimeout();
           resolve(message as MessageOf<Kind>);
           return true;
         },
         reject(cause) {
-          clearTimeout(timer);
+          cancelTimeout();
           reject(cause);
         },
       });
@@ -202,12 +202,14 @@ export class ValidatorLink {
     this.waiters.clear();
   }
 
-  private closeAfter(timeoutMs: number, expected: string): NodeJS.Timeout {
-    const timer: NodeJS.Timeout = setTimeout(() => {
-      if (this.isReceiving) timer.refresh();
+  /** Returns a function that cancels the timeout. */
+  private closeAfter(timeoutMs: number, expected: string): () => void {
+    const onTimeout = () => {
+      if (this.isReceiving) timer = setTimeout(onTimeout, timeoutMs);
       else this.close(new TimeoutError(`no ${expected} within ${timeoutMs} ms`));
-    }, timeoutMs);
-    return timer;
+    };
+    let timer = setTimeout(onTimeout, timeoutMs);
+    return () => clearTimeout(timer);
   }
 
   private recordPartialFrame(): void {

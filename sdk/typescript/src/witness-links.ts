@@ -1,5 +1,5 @@
 // The logged-in links over which a client asks other validators for what it does not take on its own validator's word.
-import { randomInt } from "node:crypto";
+import { drawInteger } from "#platform";
 
 import { toError } from "./errors.js";
 import type { ValidatorInfo } from "./schema/chain.js";
@@ -19,7 +19,7 @@ export interface Witness {
 export class WitnessLinks {
   // Each is kept until the validator closes an idle one or ends its login.
   private readonly witnesses = new Map<number, Witness>();
-  private readonly rotation = randomInt(2 ** 32);
+  private readonly rotation = drawInteger(2 ** 32);
   private isClosed = false;
 
   constructor(private readonly context: LinkContext) {}

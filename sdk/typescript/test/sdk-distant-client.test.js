@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 
 import { Devnet, waitUntil } from "../../../tests/harness/devnet.js";
-import { openTlsTransport } from "../dist/transport.js";
+import { openTlsTransport } from "../dist/index.js";
 import { connectTrader, makeOrder, readKeys } from "./support.js";
 
 test("C44: an order with the default expiry executes across a round trip of 800 ms", async (context) => {

@@ -28,7 +28,8 @@ void Handshake::start_as_client(const ConnectOptions& options, Resolver& resolve
 }
 
 void Handshake::start_as_server(Socket socket, Address remote_address, std::shared_ptr<void> listener_slot,
-                                Duration timeout) {
+                                Duration timeout, std::shared_ptr<const NoiseIdentity> noise_identity) {
+  noise_identity_ = std::move(noise_identity);
   link_.socket = std::move(socket);
   link_.remote_address = std::move(remote_address);
   link_.listener_slot = std::move(listener_slot);
@@ -98,6 +99,8 @@ bool Handshake::check_peer() {
 
 // Until send_output() runs, the worker alone touches the session, the two buffers and `progress_`.
 void Handshake::compute_step() {
+  if (!link_.session && noise_identity_ && is_websocket_request(link_.received))
+    link_.session = std::make_unique<NoiseSession>(noise_identity_);
   if (!link_.session) link_.session = std::make_unique<TlsSession>(context_, std::move(check_peer_));
   ByteView input = link_.received;
   output_.clear();

@@ -1,8 +1,9 @@
-// Takes a TCP connection through the TLS handshake, within a timeout. The key exchange and signatures run on a worker
-// pool, so a burst of new connections does not delay the loop's established ones.
+// Takes a TCP connection through the TLS or Noise handshake, within a timeout. The key exchange and signatures run on a
+// worker pool, so a burst of new connections does not delay the loop's established ones.
 #pragma once
 
 #include "net/handshake_queue.hpp"
+#include "net/noise_session.hpp"
 #include "net/tcp_connection.hpp"
 
 namespace tuvalo::net {
@@ -16,7 +17,9 @@ class Handshake : public std::enable_shared_from_this<Handshake> {
 
   // A host name is resolved on `resolver`.
   void start_as_client(const ConnectOptions& options, Resolver& resolver);
-  void start_as_server(Socket socket, Address remote_address, std::shared_ptr<void> listener_slot, Duration timeout);
+  // With `noise_identity`, the client's first byte chooses between TLS and WebSocket.
+  void start_as_server(Socket socket, Address remote_address, std::shared_ptr<void> listener_slot, Duration timeout,
+                       std::shared_ptr<const NoiseIdentity> noise_identity);
   bool is_pending() const { return on_finish_ != nullptr; }
   // Closes the socket and reports `cause`, unless the handshake has finished.
   void fail(const std::string& cause);
@@ -36,6 +39,7 @@ class Handshake : public std::enable_shared_from_this<Handshake> {
   EventLoop& loop_;
   HandshakeQueue& queue_;
   TlsContext context_;
+  std::shared_ptr<const NoiseIdentity> noise_identity_;
   Handler on_finish_;                                     // Empty once called.
   CertificateCheck check_peer_ = accept_any_certificate;  // A listener checks after the handshake.
   SecureSocket link_;

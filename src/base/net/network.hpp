@@ -17,8 +17,8 @@
 
 namespace tuvalo::net {
 
-// Equal at both ends of one connection and different for every other (RFC 9266), so a signature over it cannot be
-// relayed to another connection.
+// Equal at both ends of one connection and different for every other (RFC 9266, or the Noise handshake hash), so a
+// signature over it cannot be relayed to another connection.
 using ChannelBinding = FixedBytes<32>;
 using SharedFrame = std::shared_ptr<const Bytes>;
 
@@ -89,6 +89,8 @@ struct ListenOptions {
   // Lets listeners of several loops share one port. The kernel spreads connections over them, and no longer reports
   // the port as in use to another such listener of the same user.
   bool is_port_shared = false;
+  // The port also takes Noise over WebSocket, as in noise_session.hpp, unless `check_client` is set.
+  bool accepts_websocket = false;
 };
 
 // Destroying a listener frees its port and cancels its handshakes. Accepted connections stay open.

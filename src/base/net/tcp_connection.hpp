@@ -1,4 +1,4 @@
-// A Connection over an established TLS session and a TCP socket.
+// A Connection over an established SecureSession and a TCP socket.
 //
 // A connection owns no read or write buffer. It waits for readiness, then reads, decrypts and delivers through buffers
 // that the whole loop shares, and keeps only what is left over. Each turn handles a bounded number of bytes and frames.
@@ -17,7 +17,7 @@ namespace tuvalo::net {
 struct SecureSocket {
   Socket socket;
   Address remote_address;
-  std::unique_ptr<TlsSession> session;
+  std::unique_ptr<SecureSession> session;
   // Ciphertext that arrived together with the end of the handshake; at most min_read_bytes.
   Bytes received;
   // Counts the socket toward its listener's max_connection_count for as long as it is held.
@@ -31,7 +31,7 @@ struct TransferBuffers {
 
   // Left uninitialized, so that a loop without connections does not touch their pages.
   FixedBytes<max_read_bytes> read_ciphertext;
-  FixedBytes<max_read_bytes + TlsSession::max_record_bytes> read_plaintext;
+  FixedBytes<max_read_bytes + SecureSession::max_record_bytes> read_plaintext;
   FixedBytes<max_write_bytes> write_plaintext;
   Bytes write_ciphertext;
 };

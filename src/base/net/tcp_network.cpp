@@ -46,6 +46,8 @@ class TcpNetwork::Acceptor : public std::enable_shared_from_this<Acceptor> {
     if (!context_ || identity.certificate != certificate_) {
       context_ = TlsContext::make_server(identity, options_.check_client != nullptr);
       certificate_ = identity.certificate;
+      if (options_.accepts_websocket && !options_.check_client)
+        noise_identity_ = std::make_shared<const NoiseIdentity>(NoiseIdentity::from_tls_identity(identity));
     }
     return *context_;
   }
@@ -74,7 +76,8 @@ class TcpNetwork::Acceptor : public std::enable_shared_from_this<Acceptor> {
     const auto handshake =
         std::make_shared<Handshake>(network_.loop_, network_.handshake_queue_, get_context(), std::move(on_finish));
     handshakes_.push_back(handshake);
-    handshake->start_as_server(std::move(socket), std::move(remote_address), slots_, options_.handshake_timeout);
+    handshake->start_as_server(std::move(socket), std::move(remote_address), slots_, options_.handshake_timeout,
+                               noise_identity_);
   }
 
   void admit_connection(TcpConnection& connection) {
@@ -100,6 +103,7 @@ class TcpNetwork::Acceptor : public std::enable_shared_from_this<Acceptor> {
   AcceptHandler on_accept_;
   std::optional<TlsContext> context_;
   TlsCertificate certificate_;                              // of `context_`
+  std::shared_ptr<const NoiseIdentity> noise_identity_;     // of `certificate_`
   std::deque<std::weak_ptr<Handshake>> handshakes_;         // In the order accepted.
   std::shared_ptr<void> slots_ = std::make_shared<char>();  // Every open socket holds one copy.
   std::chrono::steady_clock::time_point next_log_time_;

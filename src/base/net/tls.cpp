@@ -81,6 +81,16 @@ TlsIdentity make_tls_identity(const FixedBytes<32>& seed) {
   return {.seed = seed, .certificate = {*get_public_key(make_private_key(seed).get())}};
 }
 
+FixedBytes<64> sign_with_tls_key(const TlsIdentity& identity, ByteView message) {
+  const std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)> context(EVP_MD_CTX_new(), EVP_MD_CTX_free);
+  const KeyPointer key = make_private_key(identity.seed);
+  FixedBytes<64> signature{};
+  size_t size = signature.size();
+  TUVALO_ASSERT(EVP_DigestSignInit(context.get(), nullptr, nullptr, nullptr, key.get()) == 1 &&
+                EVP_DigestSign(context.get(), signature.data(), &size, message.data(), message.size()) == 1);
+  return signature;
+}
+
 TlsContext::TlsContext(const std::optional<TlsIdentity>& identity) : context_(SSL_CTX_new(TLS_method()), SSL_CTX_free) {
   SSL_CTX* context = context_.get();
   TUVALO_ASSERT(context != nullptr && SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1 &&

@@ -1,14 +1,16 @@
-// TLS 1.3 with Ed25519 keys, as a transformation between byte buffers. It touches no socket, so the caller
-// chooses the size of each system call.
+// TLS 1.3 with Ed25519 keys, as a SecureSession.
 #pragma once
 
 #include <openssl/types.h>
 
 #include <memory>
 
-#include "net/network.hpp"
+#include "net/secure_session.hpp"
 
 namespace tuvalo::net {
+
+// An Ed25519 signature. `message` must start with a prefix that no certificate or handshake has.
+FixedBytes<64> sign_with_tls_key(const TlsIdentity& identity, ByteView message);
 
 // The settings and the certificate that sessions share.
 class TlsContext {
@@ -26,30 +28,21 @@ class TlsContext {
   bool is_server_ = false;
 };
 
-// One end of a connection. Any one thread may use it at a time.
-class TlsSession {
+class TlsSession final : public SecureSession {
  public:
   // The handshake fails unless the peer's certificate, if it shows one, passes `check_peer`.
   TlsSession(const TlsContext& context, CertificateCheck check_peer);
   TlsSession(const TlsSession&) = delete;
   TlsSession& operator=(const TlsSession&) = delete;
-  ~TlsSession();
+  ~TlsSession() override;
 
-  // Consumes `input` up to the end of the handshake, and appends to `output`, on failure too. Returns true when the
-  // handshake is complete.
-  [[nodiscard]] Result<bool> continue_handshake(ByteView& input, Bytes& output);
+  [[nodiscard]] Result<bool> continue_handshake(ByteView& input, Bytes& output) override;
+  const std::optional<TlsCertificate>& get_peer_certificate() const override { return peer_certificate_; }
+  ChannelBinding export_channel_binding() const override;
+  size_t decrypt(ByteView input, MutableByteView plaintext, std::optional<CloseCause>& end) override;
+  [[nodiscard]] Result<> encrypt(ByteView plaintext, Bytes& output) override;
+  void write_close_notify(Bytes& output) override;
 
-  // The functions below require a complete handshake.
-  const std::optional<TlsCertificate>& get_peer_certificate() const { return peer_certificate_; }
-  ChannelBinding export_channel_binding() const;
-
-  // Consumes all of `input`, keeping a partial record for the next call. `plaintext` must have room for
-  // input.size() + max_record_bytes. Returns the plaintext size, and sets `end` if the stream ended after it.
-  size_t decrypt(ByteView input, MutableByteView plaintext, std::optional<CloseCause>& end);
-  [[nodiscard]] Result<> encrypt(ByteView plaintext, Bytes& output);
-  void write_close_notify(Bytes& output);
-
-  static constexpr size_t max_record_bytes = size_t{17} << 10;
   // RFC 8446, section 5.5, allows about 2^24 records under one AES-GCM key, and OpenSSL 3.0 does not count them.
   static constexpr uint64_t max_records_per_key = uint64_t{1} << 16;
 

@@ -23,6 +23,7 @@ void add_key_commands(Command& root);
 void add_history_commands(Command& root);
 void add_replay_command(Command& root);
 void add_gateway_command(Command& root);
+void add_relay_command(Command& root);
 void add_staking_commands(Command& root);
 void add_evidence_commands(Command& root);
 void add_bridge_commands(Command& root);
@@ -35,6 +36,7 @@ inline constexpr std::array command_groups{
     add_load_commands,      //
     add_terminal_commands,  //
     add_gateway_command,    //
+    add_relay_command,      //
     add_replay_command,     //
     add_key_commands,       //
     add_history_commands,   //

@@ -37,7 +37,8 @@ Result<> Server::listen() {
       .address = options_.address,
       .get_identity = std::bind_front(&net::IdentityIssuer::get_identity, &environment_.issuer),
       .limits = connection_limits,
-      .max_connection_count = socket_count};
+      .max_connection_count = socket_count,
+      .accepts_websocket = true};
   auto on_accept = [weak = weak_from_this()](net::ConnectionPtr connection) {
     if (const auto server = weak.lock()) server->accept(std::move(connection));
   };

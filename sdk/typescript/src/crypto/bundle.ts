@@ -1,4 +1,6 @@
 // Commits to, signs and proves a bundle: actions of one signer in slots, each with its own commitment and proof.
+import { formatHex } from "#platform";
+
 import { computeTaggedHash, computeTaggedHashes, digestSize } from "./hash.js";
 import type { Prover } from "./proof.js";
 import type { SigningKey } from "./schnorr.js";
@@ -28,7 +30,7 @@ export interface ProvenBundle extends BundleContent {
 
 export interface PlainBundle extends ProvenBundle {
   /** Concatenated, one for each slot. An action's order id is that of its first slot, and the first one also names the bundle. */
-  readonly commitments: Buffer;
+  readonly commitments: Uint8Array;
   /** Names the signature and the proofs. A promise covers one bundle with one witness. */
   readonly witnessDigest: Uint8Array;
 }
@@ -37,7 +39,7 @@ export function computeCommitments(
   chainId: Uint8Array,
   signer: Uint8Array,
   { header, salt, slots }: BundleContent,
-): Buffer {
+): Uint8Array {
   const digest = computeTaggedHash("tuvalo/bundle", chainId, salt, signer, header, slots);
   return computeTaggedHashes("tuvalo/order-id", slotIndexes.subarray(0, slots.length / slotSize), 1, digest);
 }
@@ -55,5 +57,5 @@ export function signBundle(chainId: Uint8Array, key: SigningKey, prover: Prover,
 
 /** Returns the id, in hexadecimal, of the action that starts at `slotIndex`. */
 export function formatOrderId({ commitments }: PlainBundle, slotIndex: number): string {
-  return commitments.toString("hex", slotIndex * digestSize, (slotIndex + 1) * digestSize);
+  return formatHex(commitments, slotIndex * digestSize, (slotIndex + 1) * digestSize);
 }

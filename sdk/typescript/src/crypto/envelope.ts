@@ -1,7 +1,7 @@
 // Seals a bundle to an epoch's key. Sealing the same bundle again keeps its order ids.
 import { randomBytes } from "@noble/hashes/utils.js";
 
-import { joinBytes } from "../bytes.js";
+import { joinBytes } from "#platform";
 import { encode, u32, u64 } from "../codec.js";
 import type { ProvenBundle } from "./bundle.js";
 import { computeTaggedHash } from "./hash.js";

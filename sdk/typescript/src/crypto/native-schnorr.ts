@@ -1,5 +1,5 @@
 // BIP-340 from the system's libsecp256k1, through native/addon.c.
-import { addon as loadedAddon } from "./addon.js";
+import { addon as loadedAddon } from "#platform";
 import type { SchnorrBackend } from "./schnorr.js";
 
 const keypairSize = 96;

@@ -1,4 +1,5 @@
 // The prover of the stand-in proof, which has the size and verification cost of a validity proof and proves nothing.
+import { allocateBytes, formatHex, writeHex } from "#platform";
 import { schnorr } from "@noble/curves/secp256k1.js";
 import { bytesToNumberBE } from "@noble/curves/utils.js";
 
@@ -19,12 +20,12 @@ export class Prover {
   createProofs(commitments: Uint8Array): Uint8Array {
     const count = commitments.length / digestSize;
     const starts = computeTaggedHashes("tuvalo/proof-start", commitments, digestSize);
-    const ends = Buffer.allocUnsafe(starts.length);
+    const ends = allocateBytes(starts.length);
     for (let offset = 0; offset < starts.length; offset += digestSize) {
-      const end = Fp.mul(BigInt(`0x${starts.toString("hex", offset, offset + digestSize)}`), this.multiplier);
-      ends.write(end.toString(16).padStart(2 * digestSize, "0"), offset, "hex");
+      const end = Fp.mul(BigInt(`0x${formatHex(starts, offset, offset + digestSize)}`), this.multiplier);
+      writeHex(ends, offset, end.toString(16).padStart(2 * digestSize, "0"));
     }
-    const proofs = Buffer.allocUnsafe(count * proofSize);
+    const proofs = allocateBytes(count * proofSize);
     const quarters = [ends, ...[1n, 2n, 3n].map((index) => computePrfs(ends, "proof", index))];
     quarters.forEach((quarter, quarterIndex) => {
       for (let index = 0; index < count; ++index) {
