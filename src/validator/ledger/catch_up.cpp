@@ -46,6 +46,7 @@ void LedgerService::on_state_loaded(Checkpoint& checkpoint) {
   if (!fork_detector_.add_block(*loaded.block) || !fork_detector_.add_certified_result(result)) return;
   history_repairer_.invalidate_status();
   executed_block_ = loaded.block;
+  executed_snapshot_height_ = height;
   certified_root_ = {height, checkpoint.settler.get_last_root()};
   certified_time_ms_ = loaded.block->time_ms;
   certified_epoch_ = loaded.block->epoch;

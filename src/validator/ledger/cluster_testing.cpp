@@ -24,7 +24,7 @@ TestValidator::TestValidator(TestCluster& cluster, ValidatorIndex index)
 
 void TestValidator::start() {
   if (disk->get_used_bytes() == 0) finalized_block = nullptr;
-  const LedgerEnvironment environment{{*this, execution_runner, *this, *this, *this, log_runner, archive_runner, *this},
+  const LedgerEnvironment environment{{*this, execution_runner, replica_runner, *this, log_runner, archive_runner, *this},
                                       cluster_,
                                       *disk,
                                       storage::make_test_key(),

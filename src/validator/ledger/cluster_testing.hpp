@@ -21,13 +21,18 @@ class DelayedRunner final : public TaskRunner {
   void post(Task task) override { post_after({}, std::move(task)); }
   void post_after(Duration extra_delay, Task task) override {
     ++task_count;
-    target_.post_after(delay + extra_delay, std::move(task));
+    target_.post_after(delay + extra_delay, [this, task = std::move(task)] {
+      is_running_task = true;
+      task();
+      is_running_task = false;
+    });
     if (on_next_post) std::exchange(on_next_post, nullptr)();
   }
 
   Duration delay = 100us;
   Task on_next_post;  // runs before post() returns, as if the posting thread were preempted
   size_t task_count = 0;
+  bool is_running_task = false;
 
  private:
   TaskRunner& target_;
@@ -56,6 +61,7 @@ class TestValidator final : Host, TaskRunner, WorkerPool {
   protocol::Epoch first_key_epoch;
   std::optional<protocol::Height> wrong_verdict_height;
   DelayedRunner execution_runner{*this};
+  DelayedRunner replica_runner{*this};
   DelayedRunner archive_runner{*this};
   DelayedRunner log_runner{*this};  // a block becomes final after its sync
   // From a block's proposal until speculation can see its verdicts. By default it never can.

@@ -4,27 +4,31 @@
 
 namespace tuvalo::ledger {
 
-// One per step, and one waiting. More would only delay reads of the state.
+// One per step, and one waiting.
 constexpr size_t max_pipeline_block_count = 4;
 
 void Executor::reset(Checkpoint* checkpoint) {
   if (pipeline_ != nullptr) {
-    pipeline_->speculative_state.discard();
     context_.runners.execution.post([pipeline = std::exchange(pipeline_, nullptr)] { pipeline->state.reset(); });
   }
   if (checkpoint == nullptr) return;
-  pipeline_ = std::make_shared<Pipeline>(context_.runners.speculation);
+  pipeline_ = std::make_shared<Pipeline>();
   pipeline_->cursor = checkpoint->state.get_cursor();
   pipeline_->state = std::move(checkpoint->state);
   pipeline_->settler = std::move(checkpoint->settler);
 }
 
+bool Executor::can_speculate() const {
+  return pipeline_->block_count == 0 && !pipeline_->is_opening && !pipeline_->speculation &&
+         context_.clock.get_now() >= speculation_resumes_at_;
+}
+
 bool Executor::can_submit(const protocol::FullBlock& block) const {
   if (pipeline_->is_opening) return false;
-  // A wrong guess holds the settler until it ends.
+  // A misprediction holds the settler until it ends.
   const std::optional<Speculation>& speculation = pipeline_->speculation;
   if (speculation && !speculation->is_settled && !speculation->matches(block)) return false;
-  return pipeline_->block_count + pipeline_->unapplied_block_count < max_pipeline_block_count;
+  return pipeline_->block_count < max_pipeline_block_count;
 }
 
 bool Executor::has_required_keys(const protocol::Block& block, const execution::KeyRing& keys) const {
@@ -33,86 +37,62 @@ bool Executor::has_required_keys(const protocol::Block& block, const execution::
 }
 
 void Executor::submit(ReadyBlock ready, const execution::KeyRing& keys) {
-  const execution::EpochCursor cursor = pipeline_->cursor;
-  pipeline_->cursor.advance(*ready.block.block);
-  if (const std::optional<Speculation> speculation = std::exchange(pipeline_->speculation, std::nullopt)) {
-    if (speculation->matches(ready.block)) {
-      speculation->block->source = std::move(ready);
-      return confirm_speculation(*speculation);
-    }
-    ++context_.counters.discarded_speculation_count;
-    pipeline_->speculative_state.replace(ready.block.block->height);
-    pipeline_->settler = decode<execution::Settler>(speculation->previous_settler_encoding).value();
-  }
-
-  auto block = std::make_shared<ExecutedBlock>(ExecutedBlock{std::move(ready)});
-  pipeline_->is_opening = true;
+  const protocol::BlockPtr header = ready.block.block;
+  const std::optional<Speculation> speculation = std::exchange(pipeline_->speculation, std::nullopt);
   ++pipeline_->block_count;
-  context_.runners.compute.post([this, pipeline = pipeline_, block, cursor, keys] {
-    auto opened = execution::open_block(block->source.block, cursor, keys, context_.runners.compute);
+  if (speculation && speculation->matches(ready.block)) {
+    ++context_.counters.confirmed_speculation_count;
+    speculation->block->source = std::move(ready);
+    pipeline_->cursor.advance(*header);
+    context_.runners.core.post(handlers_.on_ready);
+    if (!speculation->is_settled) return;
+    --pipeline_->block_count;
+    return handlers_.on_executed(speculation->block);
+  }
+  const auto block = std::make_shared<ExecutedBlock>(ExecutedBlock{std::move(ready)});
+  Task opening = prepare_opening(block, block->source.block, keys);
+  pipeline_->cursor.advance(*header);
+  speculation ? roll_back(*speculation, std::move(opening)) : context_.runners.compute.post(std::move(opening));
+}
+
+void Executor::speculate(const protocol::FullBlock& block, const execution::KeyRing& keys) {
+  pipeline_->speculation = Speculation{std::make_shared<ExecutedBlock>(), block.block->hash,
+                                       block.compute_verdict_hash(), encode(pipeline_->settler)};
+  context_.runners.compute.post(prepare_opening(pipeline_->speculation->block, block, keys));
+}
+
+Task Executor::prepare_opening(const std::shared_ptr<ExecutedBlock>& block, protocol::FullBlock source,
+                               const execution::KeyRing& keys) {
+  pipeline_->is_opening = true;
+  return [this, pipeline = pipeline_, block, source = std::move(source), cursor = pipeline_->cursor, keys] {
+    auto opened = execution::open_block(source, cursor, keys, context_.runners.compute);
     TUVALO_ASSERT(opened);
     block->opened = std::move(*opened);
     post_apply(pipeline, block);
     context_.runners.core.post([this, pipeline] {
       pipeline->is_opening = false;
-      on_ready_();
+      handlers_.on_ready();
     });
-  });
-}
-
-bool Executor::try_speculate(const protocol::FullBlock& block, const execution::KeyRing& keys) {
-  SpeculativeState::StatePtr state = pipeline_->speculative_state.acquire(block.block->height);
-  if (state == nullptr) return false;
-  const auto applied = std::make_shared<AppliedBlock>(AppliedBlock{std::make_shared<ExecutedBlock>(), {}, true});
-  pipeline_->speculation = Speculation{applied->block, encode(pipeline_->settler)};
-  pipeline_->is_opening = true;
-  context_.runners.speculation.post(
-      [this, pipeline = pipeline_, state = std::move(state), applied, block, cursor = pipeline_->cursor, keys] {
-        {
-          const std::lock_guard lock(pipeline->mutex);
-          pipeline->applied_blocks.push_back(applied);
-        }
-        const execution::OpenedBlockPtr opened =
-            execution::open_block(block, cursor, keys, context_.runners.compute).value();
-        context_.runners.core.post([this, pipeline, opened] {
-          pipeline->speculation->opened = opened;
-          pipeline->is_opening = false;
-          on_ready_();
-        });
-        applied->block->opened = opened;
-        applied->effects = state->apply(opened, context_.runners.compute);
-        applied->block->evidence_window_blocks = state->get_parameters().evidence_window_blocks;
-        settle(pipeline, *applied);
-      });
-  return true;
-}
-
-// Reads of the state are queued behind the block, so they see it once its result has left.
-void Executor::confirm_speculation(const Speculation& speculation) {
-  ++context_.counters.confirmed_speculation_count;
-  ++pipeline_->unapplied_block_count;
-  context_.runners.execution.post([this, pipeline = pipeline_, opened = speculation.opened] {
-    pipeline->state->follow_block(opened);
-    context_.runners.core.post([this, pipeline] {
-      --pipeline->unapplied_block_count;
-      on_ready_();
-    });
-  });
-  context_.runners.core.post(on_ready_);
-  if (speculation.is_settled) return on_executed_(speculation.block);
-  ++pipeline_->block_count;
-}
-
-std::function<void(SpeculativeState::StatePtr)> Executor::get_copy_handler(protocol::Height height) const {
-  if (!has_state() || !pipeline_->speculative_state.needs_copy(height)) return nullptr;
-  return [pipeline = pipeline_](SpeculativeState::StatePtr state) {
-    pipeline->speculative_state.set_copy(std::move(state));
   };
 }
 
-void Executor::read_state(std::function<void(const execution::State*)> read) {
-  context_.runners.execution.post(
-      [pipeline = pipeline_, read = std::move(read)] { read(pipeline ? &*pipeline->state : nullptr); });
+void Executor::roll_back(const Speculation& speculation, Task opening) {
+  ++context_.counters.discarded_speculation_count;
+  // This also drops the stealth channels, which the block may have cached under a wrong account index.
+  pipeline_->settler = decode<execution::Settler>(speculation.previous_settler_encoding).value();
+  const Instant started_at = context_.clock.get_now();
+  handlers_.copy_executed_state([this, pipeline = pipeline_, started_at,
+                                 opening = std::move(opening)](const std::shared_ptr<execution::State>& copy) {
+    const Instant now = context_.clock.get_now();
+    context_.runners.core.post(
+        [this, resumes_at = now + (now - started_at) * rollback_pause_factor] { speculation_resumes_at_ = resumes_at; });
+    context_.runners.execution.post([this, pipeline, copy] {
+      if (pipeline->state) std::swap(*pipeline->state, *copy);
+      // Freeing the discarded state would delay the block.
+      context_.runners.snapshot.post([copy] { *copy = {}; });
+    });
+    context_.runners.compute.post(opening);
+  });
 }
 
 void Executor::post_apply(const PipelinePtr& pipeline, const std::shared_ptr<ExecutedBlock>& block) {
@@ -140,8 +120,8 @@ void Executor::settle(const PipelinePtr& pipeline, const AppliedBlock& applied) 
 
   // Posting under the lock keeps the results in order, and the next speculation behind this removal.
   std::unique_lock lock(pipeline->mutex);
-  context_.runners.core.post([this, pipeline, executed = applied.block, is_speculative = applied.is_speculative] {
-    if (pipeline == pipeline_) on_settled(executed, is_speculative);
+  context_.runners.core.post([this, pipeline, executed = applied.block] {
+    if (pipeline == pipeline_) on_settled(executed);
   });
   pipeline->applied_blocks.pop_front();
   if (pipeline->applied_blocks.empty()) return;
@@ -150,15 +130,14 @@ void Executor::settle(const PipelinePtr& pipeline, const AppliedBlock& applied) 
   post_settle(pipeline, std::move(next));
 }
 
-void Executor::on_settled(const std::shared_ptr<ExecutedBlock>& block, bool is_speculative) {
+void Executor::on_settled(const std::shared_ptr<ExecutedBlock>& block) {
   if (pipeline_->speculation) {
     pipeline_->speculation->is_settled = true;
   } else {
     --pipeline_->block_count;
-    if (!is_speculative) pipeline_->speculative_state.follow(block->opened);
-    on_executed_(block);
+    handlers_.on_executed(block);
   }
-  on_ready_();
+  handlers_.on_ready();
 }
 
 }  // namespace tuvalo::ledger

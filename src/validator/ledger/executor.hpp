@@ -1,9 +1,9 @@
 // The three steps of execution as a pipeline: while one block is applied, the next is opened and the previous one is
 // settled. Results leave in height order. A block passes from step to step without the core runner.
 //
-// While the pipeline is idle, a proposed block can be executed speculatively on another copy of the state. That result
-// is only a cache: it leaves if the very same block is submitted with the very same verdicts, and otherwise never.
-// Once it is submitted it counts as the first block of the pipeline, so a slow one delays no later block's other steps.
+// While the pipeline is idle, a proposed block can enter it speculatively. Its result leaves if the same block is
+// submitted with the same verdicts, and otherwise never: the state is then rolled back, by replacing it with a copy of
+// the replica. Nothing reads this state, so no read can show a block that is not final.
 #pragma once
 
 #include <deque>
@@ -11,7 +11,7 @@
 
 #include "ledger/block_queue.hpp"
 #include "ledger/context.hpp"
-#include "ledger/speculative_state.hpp"
+#include "execution/state.hpp"
 
 namespace tuvalo::ledger {
 
@@ -35,55 +35,56 @@ struct Checkpoint {
 
 class Executor {
  public:
-  // `on_ready` is called when can_submit() may have become true.
-  Executor(Context& context, std::function<void(ExecutedBlockPtr)> on_executed, Task on_ready)
-      : context_(context), on_executed_(std::move(on_executed)), on_ready_(std::move(on_ready)) {}
+  using StateHandler = std::function<void(std::shared_ptr<execution::State>)>;
+
+  struct Handlers {
+    std::function<void(ExecutedBlockPtr)> on_executed;
+    Task on_ready;  // can_submit() may have become true
+    // Passes a copy of the state after the last block given to `on_executed` to its argument, on any runner.
+    std::function<void(StateHandler)> copy_executed_state;
+  };
+
+  // After a rollback, speculation pauses for this multiple of the rollback's duration. That bounds the share of time
+  // which faulty leaders and traders can make execution spend on rollbacks, whatever the size of the state.
+  static constexpr int rollback_pause_factor = 50;
+
+  Executor(Context& context, Handlers handlers) : context_(context), handlers_(std::move(handlers)) {}
 
   // Discards the state and the blocks in progress. It moves the state out of `checkpoint`, unless that is null.
   void reset(Checkpoint* checkpoint);
 
   bool has_state() const { return pipeline_ != nullptr; }
   // These five require has_state(), and `block` must be the next one.
-  bool is_idle() const { return pipeline_->block_count == 0 && !pipeline_->is_opening && !pipeline_->speculation; }
+  bool can_speculate() const;
   bool can_submit(const protocol::FullBlock& block) const;
   bool has_required_keys(const protocol::Block& block, const execution::KeyRing& keys) const;
   void submit(ReadyBlock block, const execution::KeyRing& keys);
-  // Requires is_idle(). Returns whether it started.
-  bool try_speculate(const protocol::FullBlock& block, const execution::KeyRing& keys);
-
-  // Returns what takes the snapshotter's state of `height`, on the core runner, or null if no copy of it is needed.
-  std::function<void(SpeculativeState::StatePtr)> get_copy_handler(protocol::Height height) const;
-
-  void read_state(std::function<void(const execution::State*)> read);
+  // Requires can_speculate().
+  void speculate(const protocol::FullBlock& block, const execution::KeyRing& keys);
 
  private:
   struct AppliedBlock {
     std::shared_ptr<ExecutedBlock> block;
     execution::Effects effects;
-    bool is_speculative = false;
   };
   struct Speculation {
-    std::shared_ptr<ExecutedBlock> block;  // belongs to the speculation runner until `is_settled`, apart from `source`
+    std::shared_ptr<ExecutedBlock> block;  // belongs to the pipeline's steps until `is_settled`, apart from `source`
+    protocol::Hash block_hash{};
+    protocol::Hash verdict_hash{};
     Bytes previous_settler_encoding;
-    execution::OpenedBlockPtr opened;  // null while it is being opened
     bool is_settled = false;
 
     bool matches(const protocol::FullBlock& final_block) const {
-      return opened->block->hash == final_block.block->hash &&
-             opened->verdict_hash == final_block.compute_verdict_hash();
+      return block_hash == final_block.block->hash && verdict_hash == final_block.compute_verdict_hash();
     }
   };
   struct Pipeline {
-    explicit Pipeline(TaskRunner& speculation_runner) : speculative_state(speculation_runner) {}
-
-    SpeculativeState speculative_state;
     std::optional<execution::State> state;  // belongs to the execution runner
     execution::Settler settler;             // belongs to the one settling task
     execution::EpochCursor cursor;          // at the last block submitted
-    size_t block_count = 0;
-    size_t unapplied_block_count = 0;  // whose speculation is confirmed, but which `state` has yet to apply
+    size_t block_count = 0;                 // without the block of `speculation`
     std::optional<Speculation> speculation;
-    bool is_opening = false;
+    bool is_opening = false;  // also during the rollback that precedes a block
 
     std::mutex mutex;
     // Guarded by `mutex`. While it is not empty, one task is settling its first block.
@@ -91,17 +92,22 @@ class Executor {
   };
   using PipelinePtr = std::shared_ptr<Pipeline>;
 
-  void confirm_speculation(const Speculation& speculation);
+  // Returns the task that opens `source` for `block`, and passes it to the next step. No other block can enter the
+  // pipeline until that task has run.
+  Task prepare_opening(const std::shared_ptr<ExecutedBlock>& block, protocol::FullBlock source,
+                       const execution::KeyRing& keys);
+  // Restores the state and the settler from before `speculation`, and then posts `opening` to the compute pool.
+  void roll_back(const Speculation& speculation, Task opening);
   void post_apply(const PipelinePtr& pipeline, const std::shared_ptr<ExecutedBlock>& block);
   void post_settle(const PipelinePtr& pipeline, std::shared_ptr<AppliedBlock> applied);
   // `applied` is the first of the pipeline's applied blocks.
   void settle(const PipelinePtr& pipeline, const AppliedBlock& applied);
-  void on_settled(const std::shared_ptr<ExecutedBlock>& block, bool is_speculative);
+  void on_settled(const std::shared_ptr<ExecutedBlock>& block);
 
   Context& context_;
-  std::function<void(ExecutedBlockPtr)> on_executed_;
-  Task on_ready_;
+  Handlers handlers_;
   PipelinePtr pipeline_;
+  Instant speculation_resumes_at_;
 };
 
 }  // namespace tuvalo::ledger

@@ -11,7 +11,6 @@ namespace tuvalo::ledger {
 struct Runners {
   TaskRunner& core;
   TaskRunner& execution;    // State::apply()
-  TaskRunner& speculation;  // the copy of the state that executes proposed blocks
   TaskRunner& replica;      // the copy of the state that is read and serialized
   TaskRunner& snapshot;     // snapshot files
   TaskRunner& log;          // appends and syncs that votes wait for

@@ -198,10 +198,6 @@ void Ledger::read_pending_witnesses(const Hash& digest, std::function<void(Witne
       std::move(on_read));
 }
 
-void Ledger::read_state(std::function<void(const execution::State*)> read) {
-  service_->get_executor().read_state(std::move(read));
-}
-
 void Ledger::read_certified_state(std::function<void(const execution::State*)> read) {
   service_->get_account_reader().read_certified_state(std::move(read));
 }

@@ -132,10 +132,8 @@ class Ledger {
   // The same for the witnesses of one batch. They are null if absent.
   void read_pending_witnesses(const protocol::Hash& digest, std::function<void(protocol::WitnessesPtr)> on_read);
 
-  // Runs `read` on the EXECUTION runner, between blocks, which it delays. Its argument is null while no state is
-  // loaded.
-  void read_state(std::function<void(const execution::State*)> read);
-  // The same on the REPLICA runner, with the state of the certified height or a later certified one.
+  // Runs `read` on the REPLICA runner, between blocks, with the state of the certified height or a later certified
+  // one. Its argument is null while no state is loaded.
   void read_certified_state(std::function<void(const execution::State*)> read);
   // The same within the account's share of ReadScheduler's quota. The state is also null if the read is refused.
   void read_account_state(const protocol::AccountId& account, AccountRead read);

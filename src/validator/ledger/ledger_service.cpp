@@ -13,6 +13,8 @@ using namespace protocol;
 constexpr size_t max_uncertified_block_count = ResultCertifier::window_blocks / 2;
 constexpr size_t max_archive_backlog_block_count = 64;
 constexpr size_t max_snapshot_backlog_block_count = 256;
+// A rollback waits for the replica, and applies again the blocks that it lacks.
+constexpr uint64_t max_speculation_replica_lag_blocks = 2;
 constexpr Duration advance_interval = 20ms;
 constexpr Duration verdict_poll_interval = 1ms;
 constexpr size_t prefetch_task_batch_count = 128;
@@ -20,8 +22,8 @@ constexpr size_t prefetch_task_batch_count = 128;
 LedgerService::LedgerService(Context context, storage::SafetyFile signed_results_file,
                              storage::SafetyFile fetched_blocks_file, const RecoveredLedger& recovered)
     : context_(std::move(context)),
-      executor_(
-          context_, [this](const ExecutedBlockPtr& block) { on_executed(block); }, [this] { advance(); }),
+      executor_(context_, {[this](const ExecutedBlockPtr& block) { on_executed(block); }, [this] { advance(); },
+                           [this](Executor::StateHandler on_copied) { copy_executed_state(std::move(on_copied)); }}),
       archive_(context_, std::move(signed_results_file), recovered.finalized_block->height),
       fetch_record_(context_, std::move(fetched_blocks_file),
                     [this](ReadyBlock block) {
@@ -169,11 +171,23 @@ void LedgerService::advance() {
 bool LedgerService::try_speculate() {
   if (!proposed_block_ || !context_.options.executes_speculatively || !executor_.has_state()) return false;
   const Block& block = *proposed_block_->block;
-  const bool is_started = queue_.is_extended_by(block) && executor_.is_idle() &&
-                          executor_.has_required_keys(block, keys_) && try_predict_verdicts() &&
-                          executor_.try_speculate(*proposed_block_, keys_);
-  if (is_started) proposed_block_.reset();
-  return is_started;
+  if (!queue_.is_extended_by(block) || !executor_.can_speculate() || !is_replica_current() ||
+      !executor_.has_required_keys(block, keys_) || !try_predict_verdicts())
+    return false;
+  executor_.speculate(*std::exchange(proposed_block_, std::nullopt), keys_);
+  return true;
+}
+
+bool LedgerService::is_replica_current() const {
+  const uint64_t lag_blocks = uncertified_blocks_.size() + snapshotter_.get_backlog_block_count();
+  return lag_blocks <= max_speculation_replica_lag_blocks &&
+         executed_snapshot_height_ + lag_blocks <= executed_block_->height;
+}
+
+void LedgerService::copy_executed_state(Executor::StateHandler on_copied) {
+  std::vector<execution::OpenedBlockPtr> later_blocks;
+  for (const ExecutedBlockPtr& block : uncertified_blocks_) later_blocks.push_back(block->opened);
+  snapshotter_.copy_state(std::move(later_blocks), std::move(on_copied));
 }
 
 bool LedgerService::try_predict_verdicts() {
@@ -220,6 +234,7 @@ void LedgerService::on_executed(const ExecutedBlockPtr& block) {
   const execution::BlockResult& result = *block->result;
   executed_block_ = block->source.block.block;
   uncertified_blocks_.push_back(block);
+  if (result.is_snapshot_height) executed_snapshot_height_ = result.header.height;
 
   const CommitteePtr committee = context_.committees.find_committee(result.header.epoch);
   // A withdrawal is proven with a quorum's signatures on its own height.
@@ -272,7 +287,6 @@ void LedgerService::on_certified(const ResultCertificate& certificate) {
   archive_.store_block(block, certificate);
   account_reader_.add_certified_result({block->result, certificate});
   snapshotter_.apply(*block, height + context_.genesis.snapshot_blocks <= get_target_height());
-  if (auto on_copied = executor_.get_copy_handler(height)) snapshotter_.copy_state(std::move(on_copied));
   if (height > reported_certified_height_) {
     reported_certified_height_ = height;
     context_.host.on_certified(block->result, block->state_proofs, certificate);

@@ -39,7 +39,6 @@ class LedgerService {
   ForkDetector& get_fork_detector() { return fork_detector_; }
   const Archive& get_archive() const { return archive_; }
   HistoryRepairer& get_history_repairer() { return history_repairer_; }
-  Executor& get_executor() { return executor_; }
   AccountReader& get_account_reader() { return account_reader_; }
 
  private:
@@ -47,6 +46,9 @@ class LedgerService {
   void submit_block();
   bool try_speculate();
   bool try_predict_verdicts();
+  // Whether a rollback would wait neither for a backlog of the replica nor for its encoding of a snapshot.
+  bool is_replica_current() const;
+  void copy_executed_state(Executor::StateHandler on_copied);
   void on_executed(const ExecutedBlockPtr& block);
   std::optional<protocol::ValidatorSignature> sign_result(const ExecutedBlock& block,
                                                           const protocol::Committee& committee);
@@ -110,6 +112,7 @@ class LedgerService {
 
   std::optional<protocol::FullBlock> proposed_block_;  // the newest, with undecided envelopes presumed valid
   SuspectLanes suspect_lanes_;
+  protocol::Height executed_snapshot_height_;
   protocol::BlockPtr executed_block_;
   std::deque<ExecutedBlockPtr> uncertified_blocks_;
   TrustedRoot certified_root_;

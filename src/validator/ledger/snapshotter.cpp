@@ -132,9 +132,12 @@ void Snapshotter::store_snapshot(BlockPtr block, std::shared_ptr<const Bytes> en
       });
 }
 
-void Snapshotter::copy_state(std::function<void(SpeculativeState::StatePtr)> on_copied) {
-  context_.run_task(
-      context_.runners.replica, [this] { return std::make_shared<execution::State>(*state_); }, std::move(on_copied));
+void Snapshotter::copy_state(std::vector<execution::OpenedBlockPtr> later_blocks, Executor::StateHandler on_copied) {
+  context_.runners.replica.post([this, later_blocks = std::move(later_blocks), on_copied = std::move(on_copied)] {
+    const auto copy = std::make_shared<execution::State>(*state_);
+    for (const execution::OpenedBlockPtr& block : later_blocks) copy->follow_block(block);
+    on_copied(copy);
+  });
 }
 
 void Snapshotter::add_offer(const SnapshotOffer& offer) {

@@ -22,8 +22,9 @@ class Snapshotter {
   // `block` follows the last one loaded or applied, and is queued on the archive runner. With `is_outdated`, no
   // snapshot is taken of it.
   void apply(const ExecutedBlock& block, bool is_outdated);
-  // Copies the state after the last block given to apply().
-  void copy_state(std::function<void(SpeculativeState::StatePtr)> on_copied);
+  // Copies the state after the last block given to apply(), and applies `later_blocks` to the copy. Calls `on_copied`
+  // on the replica runner.
+  void copy_state(std::vector<execution::OpenedBlockPtr> later_blocks, Executor::StateHandler on_copied);
   // Only on the replica runner. Null while no state is loaded.
   const execution::State* get_replica() const { return state_ ? &*state_ : nullptr; }
   size_t get_backlog_block_count() const { return backlog_block_count_; }

@@ -70,20 +70,17 @@ TEST_F(SpeculationTest, InvalidOrderInEveryBlockCostsOneWrongGuessPerLane) {
 
 TEST_F(SpeculationTest, LaterBlocksAreAppliedWhileASlowSpeculationSettles) {
   cluster.run_to_height(30);
-  // Each parallel step of block 31 takes two block intervals, until the live state has passed that block.
+  // Settling block 31 takes until the execution runner has been given two later blocks.
+  const size_t first_task_count = validator.execution_runner.task_count;
+  const auto get_applied_count = [&] { return validator.execution_runner.task_count - first_task_count; };
   bool is_waiting = false;
-  Height applied_height;
   Height executed_height;
   validator.on_parallel_step = [&] {
-    if (applied_height > Height(31) || std::exchange(is_waiting, true)) return;
-    cluster.run_for(100ms);
-    validator.ledger->read_state([&](const execution::State* state) { applied_height = state->get_height(); });
-    cluster.run_for(1ms);
+    if (get_applied_count() == 0 || validator.execution_runner.is_running_task || std::exchange(is_waiting, true)) return;
+    EXPECT_TRUE(cluster.run_until([&] { return get_applied_count() >= 3; }));
     executed_height = validator.ledger->get_status().executed_height;
-    is_waiting = false;
   };
   cluster.run_to_height(55);
-  EXPECT_GT(applied_height, Height(31));
   EXPECT_EQ(executed_height, Height(30));
   EXPECT_TRUE(validator.is_current());
   EXPECT_EQ(validator.get_counters().result_mismatch_count, 0);
@@ -113,14 +110,50 @@ TEST_F(SpeculationTest, ResultIsDiscardedWhenARivalBlockBecomesFinal) {
   expect_recovery_from_wrong_guess();
 }
 
+TEST_F(SpeculationTest, RollbackAppliesTheBlocksThatTheReplicaLacks) {
+  cluster.run_to_height(28);
+  // Results are certified a block interval late, so block 29 is executed and not certified when block 30 is final.
+  for (TestValidator& each : cluster.validators) each.execution_runner.delay = &each == &validator ? 100us : 70ms;
+  cluster.chain.invalid_order_height = Height(30);
+  ASSERT_TRUE(cluster.run_until([&] { return validator.get_counters().discarded_speculation_count == 1; }));
+  EXPECT_EQ(validator.ledger->get_status().executed_height, Height(29));
+  EXPECT_EQ(validator.ledger->get_status().certified_height, Height(28));
+  EXPECT_TRUE(cluster.run_until([&] { return validator.ledger->get_status().certified_height >= Height(50); }));
+  EXPECT_EQ(validator.get_counters().result_mismatch_count, 0);
+}
+
+TEST_F(SpeculationTest, FaultyLeadersCauseOneRollbackPerPause) {
+  validator.replica_runner.delay = 20ms;  // the duration of a rollback, so a pause is 20 blocks
+  validator.make_proposal = [](FullBlock block) {
+    Block conflicting = *block.block;
+    ++conflicting.time_ms;
+    block.block = std::make_shared<Hashed<Block>>(conflicting);
+    return block;
+  };
+  cluster.run_to_height(100);
+  EXPECT_GE(validator.get_counters().discarded_speculation_count, 4);
+  EXPECT_LE(validator.get_counters().discarded_speculation_count, 5);
+  EXPECT_TRUE(cluster.run_until([&] { return validator.is_current(); }));
+  EXPECT_EQ(validator.get_counters().result_mismatch_count, 0);
+}
+
+TEST_F(SpeculationTest, NoneStartsWhileTheReplicaLags) {
+  cluster.run_to_height(20);
+  validator.replica_runner.delay = 1s;
+  cluster.run_to_height(25);
+  const uint64_t confirmed_count = get_confirmed_count();
+  cluster.run_to_height(60);
+  EXPECT_EQ(get_confirmed_count(), confirmed_count);
+  EXPECT_TRUE(validator.is_current());
+}
+
 TEST_F(SpeculationTest, StateFollowsBlocksWhoseProposalWasNotSeen) {
   validator.make_proposal = [&](const FullBlock& block) {
     return block.block->height.value % 3 == 0 ? block : cluster.chain.get_block(Height(1));
   };
   cluster.run_to_height(150);
   EXPECT_TRUE(validator.is_current());
-  EXPECT_GE(get_confirmed_count(), 47);
-  EXPECT_LE(get_confirmed_count(), 50);
+  EXPECT_EQ(get_confirmed_count(), 51);  // every third block, and block 1
   EXPECT_EQ(validator.get_counters().result_mismatch_count, 0);
 }
 
@@ -135,7 +168,7 @@ TEST_F(SpeculationTest, NothingShowsAProposedBlockUntilItIsFinal) {
   cluster.run_for(1s);
 
   std::optional<Height> read_height;
-  validator.ledger->read_state([&](const execution::State* state) { read_height = state->get_height(); });
+  validator.ledger->read_certified_state([&](const execution::State* state) { read_height = state->get_height(); });
   ASSERT_TRUE(cluster.run_until([&] { return read_height.has_value(); }));
   EXPECT_EQ(read_height, Height(30));
   EXPECT_EQ(validator.ledger->get_status().executed_height, Height(30));

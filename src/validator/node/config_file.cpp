@@ -34,28 +34,30 @@ size_t bind_core_count(TomlSchema& schema) {
   return core_count;
 }
 
-void bind_threads(TomlSchema& schema, ThreadCounts& threads) {
+void bind_threads(TomlSchema& schema, ValidatorConfig& config) {
+  ThreadCounts& threads = config.threads;
   // Verification threads run only on idle cores, so one more than the cores costs nothing and uses a neighbour's slack.
   const size_t core_count = bind_core_count(schema);
   threads = {.verification = core_count + 1,
              .compute = std::clamp<size_t>(core_count * 3 / 4, 1, 12),
              .peer = std::clamp<size_t>(core_count / 4, 1, 4),
              .ingress = core_count >= 8 ? size_t{4} : 1,
-             .has_network_threads = core_count >= 4,
-             .has_speculation_thread = core_count >= 6};
+             .has_network_threads = core_count >= 4};
   schema.bind_table("threads", [&](TomlSchema& table) {
     table.bind("verification", threads.verification, 1, max_thread_count);
     table.bind("compute", threads.compute, 1, max_thread_count);
     table.bind("peer", threads.peer, 1, max_thread_count);
     table.bind("ingress", threads.ingress, 1, max_thread_count);
     table.bind("has_network_threads", threads.has_network_threads);
-    table.bind("has_speculation_thread", threads.has_speculation_thread);
+    // The name of `executes_speculatively` up to release 0.5.0.
+    table.bind("has_speculation_thread", config.executes_speculatively);
   });
 }
 
 void bind_tuning(TomlSchema& schema, ValidatorConfig& config) {
   schema.bind("batch_interval_ms", config.batch_interval);
   schema.bind("deferral_interval_ms", config.deferral_interval);
+  schema.bind("executes_speculatively", config.executes_speculatively);
   schema.bind_table("lanes", [&](TomlSchema& table) {
     table.bind("fetch_delay_ms", config.lanes.fetch_delay);
     table.bind("max_guard_push_orders_per_second", config.lanes.max_guard_push_orders_per_second);
@@ -97,7 +99,7 @@ void bind_validator(TomlSchema& schema, ValidatorConfig& config, ValidatorFiles&
     table.require("tls_key", verifier.tls_key);
   });
   launch::bind_log_level(schema, config.log_level);
-  bind_threads(schema, config.threads);
+  bind_threads(schema, config);
   bind_tuning(schema, config);
 }
 

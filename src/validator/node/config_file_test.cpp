@@ -45,7 +45,7 @@ class ConfigFileTest : public testing::Test {
 auto get_tunable_values(const ValidatorConfig& config) {
   return std::tuple(config.max_body_bytes, config.batch_interval, config.deferral_interval, config.threads.verification,
                     config.threads.compute, config.threads.peer, config.threads.has_network_threads,
-                    config.threads.has_speculation_thread, config.lanes.fetch_delay,
+                    config.executes_speculatively, config.lanes.fetch_delay,
                     config.lanes.max_direct_bytes_per_second, config.lanes.max_pool_bytes,
                     config.verification.hedge_delay, config.verification.hedge_interval,
                     config.verification.report_interval, config.verification.checks_every_batch, config.log_level.name,

@@ -31,7 +31,7 @@ void FeedService::poll_lost_queue() {
 
 void FeedService::set_key(const crypto::SigningKey& key) {
   if (key_ && key_->get_public_key() == key.get_public_key()) return;
-  if (key_) context_.ledger.read_state([this, key](const execution::State*) { attester_.set_key(key); });
+  if (key_) context_.ledger.read_certified_state([this, key](const execution::State*) { attester_.set_key(key); });
   key_ = key;
   reporter_.emplace(context_.config.genesis.compute_chain_id(), key);
   next_repeat_time_ = {};
@@ -48,7 +48,7 @@ Result<> FeedService::set_prices(const std::vector<protocol::OraclePrice>& price
 }
 
 void FeedService::apply_deposit_request(execution::DepositRequest request, Validator::DepositHandler on_done) {
-  context_.ledger.read_state(
+  context_.ledger.read_certified_state(
       [this, request = std::move(request), on_done = std::move(on_done)](const execution::State* state) {
         const auto status = attester_.apply_request(request, state);
         if (!status) spdlog::warn("refused the operator's deposits: {}", status.error().message);
@@ -74,8 +74,8 @@ void FeedService::on_tick(Instant now, uint64_t chain_time_ms) {
   if (auto report = reporter_->poll_report(now, chain_time_ms)) submit_record_(std::move(*report));
 }
 
-void FeedService::on_block_executed() {
-  context_.ledger.read_state([this, keys = epoch_keys_, key = *key_](const execution::State* state) {
+void FeedService::on_block_certified() {
+  context_.ledger.read_certified_state([this, keys = epoch_keys_, key = *key_](const execution::State* state) {
     if (state == nullptr) return;
     for (const auto& record : {attester_.poll_attestation(*state, keys), execution::poll_version_report(*state, key)}) {
       if (record) context_.core.post([this, bytes = *record] { submit_record_(bytes); });

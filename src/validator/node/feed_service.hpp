@@ -30,7 +30,7 @@ class FeedService {
   void set_epoch_keys(const execution::KeyRing& keys) { epoch_keys_ = keys; }
   // Call both only while the validator is live.
   void on_tick(Instant now, uint64_t chain_time_ms);
-  void on_block_executed();
+  void on_block_certified();
   void export_metrics() const;
 
  private:
@@ -41,7 +41,7 @@ class FeedService {
   std::optional<crypto::SigningKey> key_;
   execution::KeyRing epoch_keys_;
   std::optional<execution::OracleReporter> reporter_;
-  execution::DepositAttester attester_;  // used on the execution runner
+  execution::DepositAttester attester_;  // used on the replica runner
   DepositFile deposit_file_;             // written on `disk_`
   TaskRunner& disk_;
   std::atomic<bool> is_deposit_queue_lost_ = false;

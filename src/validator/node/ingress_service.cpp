@@ -42,11 +42,11 @@ void IngressService::add_certificate(const protocol::ResultCertificate& certific
 }
 
 void IngressService::read_state(std::function<void(const execution::State*)> read) {
-  context_.core.post([this, read = std::move(read)]() mutable { context_.ledger.read_state(std::move(read)); });
+  context_.core.post([this, read = std::move(read)]() mutable { context_.ledger.read_certified_state(std::move(read)); });
 }
 
 void IngressService::load_collateral() {
-  context_.ledger.read_state([this](const execution::State* state) {
+  context_.ledger.read_certified_state([this](const execution::State* state) {
     if (state == nullptr) return;
     post([height = state->get_height(), accounts = state->list_funded_accounts()](ingress::Ingress& ingress) {
       ingress.load_collateral(height, accounts);
@@ -55,7 +55,7 @@ void IngressService::load_collateral() {
 }
 
 void IngressService::load_stream_gaps() {
-  context_.ledger.read_state([this](const execution::State* state) {
+  context_.ledger.read_certified_state([this](const execution::State* state) {
     if (state == nullptr) return;
     post([height = state->get_height(), gaps = state->list_stream_gaps()](ingress::Ingress& ingress) {
       ingress.load_stream_gaps(height, gaps);

@@ -1,5 +1,5 @@
 // The public endpoints that need the live state: staking, markets and the submission of records. They are
-// unauthenticated and run on the execution thread, so they share one read per height and take few records per height.
+// unauthenticated and run on the replica thread, so they share one read per height and take few records per height.
 #pragma once
 
 #include <mutex>

@@ -29,9 +29,6 @@ struct ThreadCounts {
   // False puts the peer network, the ingress and the dispatch of checks on the consensus thread, which saves wake-ups
   // where cores are scarce.
   bool has_network_threads = true;
-  // Executes each proposed block while its votes and verdicts are on their way, which takes a third copy of the state
-  // and its processor time. Off by default where cores are scarce (journal/decisions/speculative-execution.md).
-  bool has_speculation_thread = true;
 };
 
 struct ValidatorConfig {
@@ -65,6 +62,8 @@ struct ValidatorConfig {
   // At least this long between two batches of the lane. Zero chooses it from the validator count.
   Duration batch_interval{};
   Duration deferral_interval = 12ms;  // at most this long before a message that is not urgent leaves
+  // Executes each proposed block while its votes and verdicts are in transit (journal/decisions/two-states.md).
+  bool executes_speculatively = true;
   lanes::LaneOptions lanes;
   verification::SchedulerOptions verification;
 };

@@ -189,7 +189,7 @@ void ValidatorCore::add_epoch_proof_source(protocol::ValidatorIndex peer) {
 }
 
 void ValidatorCore::load_requested_keys() {
-  ledger_->read_state([this](const execution::State* state) {
+  ledger_->read_certified_state([this](const execution::State* state) {
     if (state == nullptr) return;
     core_.post([this, view = state->get_staking_view()] {
       requested_consensus_keys_.clear();
@@ -329,12 +329,6 @@ void ValidatorCore::on_executed(const protocol::BlockPtr& block, const execution
     ingress.charge_block(result->header.height, result->activities);
     ingress.add_stream_gaps(result->header.height, result->stream_gaps);
   });
-  if (is_following_chain()) feeds_->on_block_executed();
-  if (result->public_result.is_epoch_start ||
-      std::ranges::count(result->public_result.staking_events, protocol::StakingEventKind::descriptor_updated,
-                         &protocol::StakingEvent::kind) > 0) {
-    load_requested_keys();
-  }
   if (environment_.on_block_executed) environment_.on_block_executed(result);
 }
 
@@ -358,6 +352,12 @@ void ValidatorCore::on_certified(const execution::BlockResultPtr& result, const 
     certified_epoch_ = header.epoch;
     retain_consensus_key().map_error(environment_.on_fatal_error);
     update_peers();
+  }
+  if (is_following_chain()) feeds_->on_block_certified();
+  if (result->public_result.is_epoch_start ||
+      std::ranges::count(result->public_result.staking_events, protocol::StakingEventKind::descriptor_updated,
+                         &protocol::StakingEvent::kind) > 0) {
+    load_requested_keys();
   }
 }
 

@@ -54,10 +54,9 @@ Result<ledger::RecoveredLedger> ValidatorCore::open_ledger() {
   options.max_update_bytes = config_.max_update_bytes;
   options.update_retention_blocks = config_.update_retention_blocks;
   options.max_served_bytes_per_second = config_.max_served_bytes_per_second;
-  options.executes_speculatively = config_.threads.has_speculation_thread;
+  options.executes_speculatively = config_.executes_speculatively;
   const ledger::Runners runners{core_,
                                 execution_,
-                                runtime.create_loop("speculation", Priority::normal),
                                 runtime.create_loop("replica", Priority::normal),
                                 runtime.create_loop("snapshot", Priority::normal),
                                 runtime.create_loop("log", Priority::latency_critical),
