@@ -32,8 +32,7 @@ void expect_order_to_execute(const Cluster& cluster) {
 TEST(CrashTest, KillingOneAndThenAllUnderLoadLosesNothing) {
   // With fewer than 8 cores, a validator would by default not start every kind of thread.
   const Cluster cluster({"--stakes", "3,3,2,2", "--set", "threads.has_network_threads=true", "--set",
-                         "threads.ingress=4", "--set",
-                         "threads.peer=2"});
+                         "threads.ingress=4", "--set", "threads.peer=2"});
   const auto load = cluster.start_load({"--rate", "1000", "--duration", "15"});
   cluster.wait_for_progress(0, 30);
 

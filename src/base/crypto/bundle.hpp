@@ -40,6 +40,8 @@ Hash compute_bundle_digest(const Hash& chain_id, const BundleView& bundle);
 Hash compute_commitment(const Hash& bundle_digest, size_t slot_index);
 // One for each slot.
 std::vector<Hash> compute_commitments(const Hash& chain_id, const BundleView& bundle);
+// The same for the slots of all `bundles`, in order. It is faster than a call for each.
+std::vector<Hash> compute_commitments(const Hash& chain_id, std::span<const BundleView> bundles);
 
 // Sets the signer, the salt and the signature of `bundle`.
 SignedBundle sign_bundle(const Hash& chain_id, const SigningKey& key, SignedBundle bundle, const Salt& salt);
@@ -67,6 +69,8 @@ using PlainBundlePtr = std::shared_ptr<const PlainBundle>;
 // Requires proven.has_valid_counts().
 PlainBundlePtr make_plain_bundle(const Hash& chain_id, ProvenBundle proven);
 size_t count_slots(std::span<const PlainBundlePtr> bundles);
+// One for each slot.
+std::vector<Hash> compute_commitments(std::span<const PlainBundlePtr> bundles);
 // One for each slot.
 std::vector<VerificationItem> make_verification_items(const PlainBundle& plain);
 

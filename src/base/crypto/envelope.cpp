@@ -109,7 +109,7 @@ Envelope EnvelopeSealer::seal(const ProvenBundle& proven) {
   const MutableByteView sealed = std::span(envelope).subspan(sizeof prefix, plaintext_bytes.size() + aes_tag_size);
   const GcmNonce nonce = state_->context.compute_nonce(state_->next_header.sequence++);
   state_->cipher.seal(state_->context.key, nonce, {}, plaintext_bytes, sealed);
-  std::ranges::copy(view_bytes(proven.proofs), std::to_address(sealed.end()));
+  std::memcpy(std::to_address(sealed.end()), proven.proofs.data(), view_bytes(proven.proofs).size());
   return envelope;
 }
 
@@ -178,7 +178,7 @@ Result<PlainBundlePtr, EnvelopeError> EnvelopeOpener::open(const Envelope& envel
   ProvenBundle proven{
       {header, signer, signature, salt, {plaintext.slots.begin(), plaintext.slots.begin() + slot_count}},
       std::vector<Proof>(slot_count)};
-  std::ranges::copy(std::span(envelope).last(slot_count * sizeof(Proof)), view_mutable_bytes(proven.proofs).begin());
+  std::memcpy(proven.proofs.data(), std::to_address(sealed.end()), slot_count * sizeof(Proof));
   return make_plain_bundle(state_->chain_id, std::move(proven));
 }
 

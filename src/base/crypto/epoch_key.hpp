@@ -1,6 +1,7 @@
 // The secret that one epoch's validators share, and the independent keys derived from it.
 #pragma once
 
+#include "crypto/hash_batch.hpp"
 #include "crypto/random.hpp"
 #include "crypto/signature.hpp"
 
@@ -32,6 +33,12 @@ class EpochSecret {
   template <std::integral... Integers>
   Hash compute_prf(std::string_view purpose, Integers... integers) const {
     return crypto::compute_prf(secret_.bytes, purpose, integers...);
+  }
+
+  // Adds the input of compute_prf() to `batch`.
+  template <std::integral... Integers>
+  void add_prf(HashBatch& batch, std::string_view purpose, Integers... integers) const {
+    batch.add_prf(secret_.bytes, purpose, integers...);
   }
 
   void encode_to(Encoder& encoder) const { encoder.write(secret_); }

@@ -3,14 +3,15 @@
 #include <map>
 #include <numeric>
 
+#include "crypto/hash_batch.hpp"
 #include "util/assert.hpp"
 
 namespace tuvalo::crypto {
 namespace {
 
-Hash hash_children(const Hash& left, const Hash& right) {
-  return Hasher("tuvalo/merkle-node").update(left).update(right).finish();
-}
+constexpr std::string_view node_tag = "tuvalo/merkle-node";
+
+Hash hash_children(const Hash& left, const Hash& right) { return Hasher(node_tag).update(left).update(right).finish(); }
 
 // `top` is all zeros if there is no leaf.
 Hash hash_root(uint64_t leaf_count, const Hash& top) { return hash_encoded("tuvalo/merkle-root", leaf_count, top); }
@@ -18,11 +19,9 @@ Hash hash_root(uint64_t leaf_count, const Hash& top) { return hash_encoded("tuva
 uint64_t get_parent_count(uint64_t width) { return width / 2 + width % 2; }
 
 std::vector<Hash> compute_parents(std::span<const Hash> level) {
-  std::vector<Hash> parents;
-  parents.reserve(get_parent_count(level.size()));
-  for (size_t index = 0; index + 1 < level.size(); index += 2) {
-    parents.push_back(hash_children(level[index], level[index + 1]));
-  }
+  std::vector<Hash> parents = compute_hashes(level.size() / 2, [&](HashBatch& batch, size_t index) {
+    batch.add_tagged(node_tag, level[2 * index], level[2 * index + 1]);
+  });
   if (level.size() % 2 == 1) parents.push_back(level.back());
   return parents;
 }

@@ -2,10 +2,17 @@
 
 namespace tuvalo::crypto {
 
+constexpr std::string_view witness_digest_tag = "tuvalo/witness";
+
 WitnessDigest compute_witness_digest(const Hash& commitment, const Signature& signature,
                                      std::span<const Proof> proofs) {
   return truncate_bytes<sizeof(WitnessDigest)>(
-      Hasher("tuvalo/witness").update(commitment).update(signature).update(view_bytes(proofs)).finish());
+      Hasher(witness_digest_tag).update(commitment).update(signature).update(view_bytes(proofs)).finish());
+}
+
+void add_witness_digest(HashBatch& batch, const Hash& commitment, const Signature& signature,
+                        std::span<const Proof> proofs) {
+  batch.add_tagged(witness_digest_tag, commitment, signature, view_bytes(proofs));
 }
 
 bool verify_item(const VerificationItem& item, uint32_t proof_iteration_count) {

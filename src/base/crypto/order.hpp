@@ -1,6 +1,7 @@
 // What names an order, and what a verifier needs to check it, in every protocol version.
 #pragma once
 
+#include "crypto/hash_batch.hpp"
 #include "crypto/proof.hpp"
 #include "crypto/signature.hpp"
 
@@ -11,6 +12,9 @@ using Salt = FixedBytes<16>;
 // It only has to resist a second preimage for the few blocks in which its bundle can execute.
 using WitnessDigest = FixedBytes<12>;
 WitnessDigest compute_witness_digest(const Hash& commitment, const Signature& signature, std::span<const Proof> proofs);
+// Adds the same input to `batch`. The digest is a prefix of its hash.
+void add_witness_digest(HashBatch& batch, const Hash& commitment, const Signature& signature,
+                        std::span<const Proof> proofs);
 
 // Names a bundle together with its signature and proofs. Two bundles with one fingerprint get the same verdict.
 struct OrderFingerprint {

@@ -39,8 +39,8 @@ struct ItemShape {
 
   Bytes strip_items(const PaddingLayout& layout, std::span<const Item> items) const {
     Bytes stripped(count_bytes(layout));
-    auto output = stripped.begin();
-    visit_ranges(layout, items, [&](ByteView range) { output = std::ranges::copy(range, output).out; });
+    uint8_t* output = stripped.data();
+    visit_ranges(layout, items, [&](ByteView range) { output = std::copy_n(range.data(), range.size(), output); });
     return stripped;
   }
 
@@ -49,9 +49,10 @@ struct ItemShape {
       return std::nullopt;
     std::vector<Item> items(layout.count_slots());
     apply_aes_ctr(AesKey(layout.seed), {keystream_id}, view_mutable_bytes(items));
-    auto input = stripped.begin();
-    visit_ranges(layout, std::span(items),
-                 [&](MutableByteView range) { input = std::ranges::copy_n(input, range.size(), range.begin()).in; });
+    const uint8_t* input = stripped.data();
+    visit_ranges(layout, std::span(items), [&](MutableByteView range) {
+      std::copy_n(std::exchange(input, input + range.size()), range.size(), range.data());
+    });
     return items;
   }
 };
@@ -68,9 +69,9 @@ void apply_keystream(const EpochSecret& secret, std::string_view purpose, const 
 
 template <class T>
 std::vector<T> decrypt_entries(const EpochSecret& secret, const SealedEntries& sealed) {
-  std::vector<T> entries;
-  entries.reserve(sealed.entries.size());
-  for (const SealedEntry& entry : sealed.entries) entries.push_back(std::bit_cast<T>(entry));
+  static_assert(sizeof(T) == sizeof(SealedEntry));
+  std::vector<T> entries(sealed.entries.size());
+  std::copy_n(view_bytes(sealed.entries).data(), entries.size() * sizeof(T), view_mutable_bytes(entries).data());
   apply_keystream(secret, entry_key_purpose, sealed.nonce, entries);
   return entries;
 }
@@ -105,12 +106,18 @@ std::vector<SealedWitness> seal_witnesses(const EpochSecret& secret, const Seale
     index += plain->get_slot_count();
   }
   std::vector<SealedWitness> witnesses = pad_witnesses(*sealed.layout, stripped).value();
-  auto witness = witnesses.begin();
-  for (const PlainBundlePtr& plain : bundles) {
-    for (size_t slot_index = 0; slot_index < plain->get_slot_count(); ++slot_index)
-      std::ranges::copy(compute_commitment(plain->digest, slot_index), (witness++)->begin());
-  }
+  const std::vector<Hash> commitments = compute_commitments(bundles);
+  for (size_t i = 0; i < witnesses.size(); ++i) std::copy_n(commitments[i].data(), sizeof(Hash), witnesses[i].data());
   return witnesses;
+}
+
+std::vector<Signature> open_signatures(const EpochSecret& secret, const SealedEntries& sealed,
+                                       std::span<const SealedWitness> witnesses) {
+  std::vector<Signature> signatures(witnesses.size());
+  for (size_t i = 0; i < witnesses.size(); ++i)
+    std::copy_n(&witnesses[i][offsetof(Witness, signature)], sizeof(Signature), signatures[i].data());
+  apply_keystream(secret, signature_key_purpose, sealed.nonce, signatures);
+  return signatures;
 }
 
 }  // namespace
@@ -145,8 +152,9 @@ OpenedBundles open_bundles(const EpochSecret& secret, const SealedEntries& seale
   if (!sealed.has_bundles) return {};
   const auto entries = decrypt_entries<EntryFields>(secret, sealed);
   OpenedBundles opened;
-  opened.slots.reserve(entries.size());
-  for (const EntryFields& entry : entries) opened.slots.push_back(entry.slot);
+  opened.slots.resize(entries.size());
+  opened.bundles.reserve(sealed.layout ? sealed.layout->slot_counts.size() : entries.size());
+  std::ranges::transform(entries, opened.slots.begin(), &EntryFields::slot);
   for (uint32_t index = 0; index < entries.size(); index += entries[index].bundle.slot_count) {
     const BundleEntry& entry = entries[index].bundle;
     if (!is_valid_slot_count(entry.slot_count) || index + entry.slot_count > entries.size()) break;
@@ -161,14 +169,9 @@ std::vector<OrderEntry> open_single_orders(const EpochSecret& secret, const Seal
 
 std::vector<Witness> open_witnesses(const EpochSecret& secret, const SealedEntries& sealed,
                                     std::span<const SealedWitness> witnesses) {
-  std::vector<Witness> opened;
-  std::vector<Signature> signatures;
-  opened.reserve(witnesses.size());
-  signatures.reserve(witnesses.size());
-  for (const SealedWitness& witness : witnesses) {
-    signatures.push_back(opened.emplace_back(std::bit_cast<Witness>(witness)).signature);
-  }
-  apply_keystream(secret, signature_key_purpose, sealed.nonce, signatures);
+  const std::vector<Signature> signatures = open_signatures(secret, sealed, witnesses);
+  std::vector<Witness> opened(witnesses.size());
+  std::copy_n(view_bytes(witnesses).data(), witnesses.size_bytes(), view_mutable_bytes(opened).data());
   for (size_t i = 0; i < opened.size(); ++i) opened[i].signature = signatures[i];
   return opened;
 }

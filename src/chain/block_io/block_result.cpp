@@ -7,8 +7,10 @@ namespace tuvalo::execution {
 
 using namespace protocol;
 
-AccountUpdates::AccountUpdates(std::vector<AccountUpdate> updates, const std::vector<Hash>& leaves)
-    : updates_(std::move(updates)), leaf_indexes_(updates_.size()) {
+AccountUpdates::AccountUpdates(std::vector<AccountUpdate> updates, const std::vector<Hash>& leaves,
+                               std::vector<Bytes> encodings)
+    : updates_(std::move(updates)), encodings_(std::move(encodings)), leaf_indexes_(updates_.size()) {
+  add_missing_encodings();
   // Any fixed order of the hashes hides the accounts' order; comparing a leading word first is the fastest.
   const auto get_prefix = [&](uint32_t index) {
     return std::bit_cast<uint64_t>(crypto::truncate_bytes<8>(leaves[index]));
@@ -20,6 +22,10 @@ AccountUpdates::AccountUpdates(std::vector<AccountUpdate> updates, const std::ve
     sorted_leaves.push_back(leaves[index]);
   }
   tree_ = crypto::MerkleTree(std::move(sorted_leaves));
+}
+
+void AccountUpdates::add_missing_encodings() {
+  while (encodings_.size() < updates_.size()) encodings_.push_back(encode(updates_[encodings_.size()]));
 }
 
 std::optional<size_t> AccountUpdates::find_index(const AccountId& account) const {
@@ -41,6 +47,8 @@ void AccountUpdates::encode_to(Encoder& encoder) const {
 
 void AccountUpdates::decode_from(Decoder& decoder) {
   decoder.read(updates_, leaf_indexes_);
+  encodings_.clear();
+  add_missing_encodings();
   tree_ = crypto::MerkleTree(decoder.read<std::vector<Hash>>());
   if (leaf_indexes_.size() != updates_.size() ||
       std::ranges::any_of(leaf_indexes_, [&](uint32_t index) { return index >= tree_.get_leaf_count(); }) ||

@@ -14,11 +14,14 @@ class AccountUpdates {
  public:
   AccountUpdates() = default;
   // `leaves` holds the leaf hash of each of `updates`, which are ascending by account, and then the dummy leaves.
-  AccountUpdates(std::vector<protocol::AccountUpdate> updates, const std::vector<protocol::Hash>& leaves);
+  // `encodings` are those of `updates`, and are computed if the caller has none.
+  AccountUpdates(std::vector<protocol::AccountUpdate> updates, const std::vector<protocol::Hash>& leaves,
+                 std::vector<Bytes> encodings = {});
 
   const protocol::Hash& get_root() const { return tree_.get_root(); }
   // Ascending by account.
   const std::vector<protocol::AccountUpdate>& get_updates() const { return updates_; }
+  ByteView get_encoding(size_t index) const { return encodings_[index]; }
   // The index in get_updates().
   std::optional<size_t> find_index(const protocol::AccountId& account) const;
   const crypto::MerkleTree& get_tree() const { return tree_; }
@@ -33,7 +36,10 @@ class AccountUpdates {
   bool is_consistent() const;
 
  private:
+  void add_missing_encodings();
+
   std::vector<protocol::AccountUpdate> updates_;
+  std::vector<Bytes> encodings_;  // Each update is hashed, stored and sent.
   std::vector<uint32_t> leaf_indexes_;
   crypto::MerkleTree tree_{{}};
 };

@@ -25,21 +25,36 @@ void open_envelopes(const EpochKey& key, const BatchBody& body, const auto& visi
   }
 }
 
+// The bundles whose commitments and witness digest are those of their `witnesses`.
+std::vector<const crypto::OpenedBundle*> find_matching_bundles(const DecryptedBatch& decrypted,
+                                                               std::span<const crypto::Witness> witnesses) {
+  std::array<crypto::Proof, crypto::max_bundle_slot_count> proofs;  // NOLINT(cppcoreguidelines-pro-type-member-init)
+  const std::vector<Hash> digests =
+      crypto::compute_hashes(decrypted.bundles.size(), [&](crypto::HashBatch& batch, size_t index) {
+        const auto& [entry, first_index] = decrypted.bundles[index];
+        const auto slots = witnesses.subspan(first_index, entry.slot_count);
+        std::ranges::transform(slots, proofs.begin(), &crypto::Witness::proof);
+        crypto::add_witness_digest(batch, slots[0].commitment, slots[0].signature, {proofs.data(), slots.size()});
+      });
+  std::vector<const crypto::OpenedBundle*> matching;
+  matching.reserve(digests.size());
+  for (size_t index = 0; index < digests.size(); ++index) {
+    const auto& [entry, first_index] = decrypted.bundles[index];
+    if (entry.witness_digest == crypto::truncate_bytes<sizeof(crypto::WitnessDigest)>(digests[index]) &&
+        std::ranges::equal(std::span(decrypted.commitments).subspan(first_index, entry.slot_count),
+                           witnesses.subspan(first_index, entry.slot_count), {}, {}, &crypto::Witness::commitment))
+      matching.push_back(&decrypted.bundles[index]);
+  }
+  return matching;
+}
+
 void add_bundle_items(const DecryptedBatch& decrypted, std::span<const crypto::Witness> witnesses,
                       VerificationItems& items) {
-  std::vector<crypto::Proof> proofs(witnesses.size());
-  std::ranges::transform(witnesses, proofs.begin(), &crypto::Witness::proof);
-  for (const auto& [entry, first_index] : decrypted.bundles) {
-    const auto commitments = std::span(decrypted.commitments).subspan(first_index, entry.slot_count);
-    const auto bundle_witnesses = witnesses.subspan(first_index, entry.slot_count);
-    const crypto::Signature& signature = bundle_witnesses.front().signature;
-    if (!std::ranges::equal(commitments, bundle_witnesses, {}, {}, &crypto::Witness::commitment) ||
-        entry.witness_digest !=
-            crypto::compute_witness_digest(commitments.front(), signature,
-                                           std::span(proofs).subspan(first_index, entry.slot_count)))
-      continue;
-    for (size_t i = 0; i < entry.slot_count; ++i) items[first_index + i] = {{commitments[i]}, proofs[first_index + i]};
-    items[first_index]->authorization = {entry.signer, signature};
+  for (const crypto::OpenedBundle* bundle : find_matching_bundles(decrypted, witnesses)) {
+    const auto& [entry, first_index] = *bundle;
+    for (size_t i = first_index; i < first_index + entry.slot_count; ++i)
+      items[i].emplace(crypto::ProofStatement{witnesses[i].commitment}, witnesses[i].proof);
+    items[first_index]->authorization = {entry.signer, witnesses[first_index].signature};
   }
 }
 
@@ -60,6 +75,19 @@ void add_verification_items(const EpochKey& key, const Batch& batch,
                                                crypto::compute_witness_digest(commitment, signature, {&proof, 1})};
     if (order.fingerprint == fingerprint) items[i] = {{commitment}, proof, {{order.signer, signature}}};
   }
+}
+
+bool matches_every_entry(const EpochKey& key, const Batch& batch, std::span<const crypto::SealedWitness> witnesses) {
+  const crypto::SealedEntries& sealed = batch.body.orders.entries;
+  if (!sealed.has_bundles) {
+    VerificationItems items(witnesses.size());
+    add_verification_items(key, batch, witnesses, items);
+    return std::ranges::none_of(items, std::logical_not());
+  }
+  const DecryptedBatchPtr decrypted = key.open_batch(batch);
+  return decrypted->commitments.size() == witnesses.size() &&
+         find_matching_bundles(*decrypted, crypto::open_witnesses(key.get_secret(), sealed, witnesses)).size() ==
+             decrypted->bundles.size();
 }
 
 }  // namespace
@@ -96,12 +124,10 @@ BatchBody EpochKey::seal_batch(std::span<const crypto::PlainBundlePtr> bundles) 
 
 DecryptedBatch EpochKey::decrypt_batch(const BatchBody& body) const {
   DecryptedBatch decrypted{crypto::open_bundles(secret_, body.orders.entries)};
-  decrypted.commitments.reserve(decrypted.slots.size());
-  for (const crypto::OpenedBundle& bundle : decrypted.bundles) {
-    const Hash digest = crypto::compute_bundle_digest(chain_id_, decrypted.get_view(bundle));
-    for (size_t i = 0; i < bundle.entry.slot_count; ++i)
-      decrypted.commitments.push_back(crypto::compute_commitment(digest, i));
-  }
+  std::vector<crypto::BundleView> views;
+  views.reserve(decrypted.bundles.size());
+  for (const crypto::OpenedBundle& bundle : decrypted.bundles) views.push_back(decrypted.get_view(bundle));
+  decrypted.commitments = crypto::compute_commitments(chain_id_, views);
   auto& orders = decrypted.single_orders;
   orders.resize(body.envelopes.size());
   open_envelopes(*this, body, [&](size_t i, const crypto::SignedAction& order) {
@@ -180,11 +206,11 @@ Result<WitnessesPtr, MissingKey> match_witnesses(const Batch& batch, const Witne
   std::vector<crypto::SealedWitness> sealed = witnesses.items;
   if (const Epoch epoch(batch.body.orders.entries.key_epoch); uses_key(batch, epoch)) {
     if (!keys.has_key(epoch)) return tl::unexpected(MissingKey{epoch});
-    const DecryptedBatchPtr decrypted = keys.find_key(epoch)->open_batch(batch);
+    const EpochKeyPtr key = keys.find_key(epoch);
+    const DecryptedBatchPtr decrypted = key->open_batch(batch);
     for (size_t i = 0; i < decrypted->commitments.size(); ++i)
-      std::ranges::copy(decrypted->commitments[i], sealed[i].begin());
-    const VerificationItems items = TUVALO_TRY(make_verification_items(batch, sealed, keys));
-    if (std::ranges::any_of(items, std::logical_not())) return nullptr;
+      std::copy_n(decrypted->commitments[i].data(), sizeof(Hash), sealed[i].data());
+    if (!matches_every_entry(*key, batch, sealed)) return nullptr;
   }
   auto complete = std::make_shared<const Witnesses>(std::move(sealed));
   return complete->matches_digest(batch.header.body) ? complete : nullptr;

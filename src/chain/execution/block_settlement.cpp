@@ -14,7 +14,8 @@ using namespace protocol;
 namespace {
 
 // Task sizes of roughly 100 to 400 µs.
-constexpr size_t task_account_count = 64;
+constexpr size_t task_account_count = 256;
+constexpr size_t task_leaf_count = 256;
 constexpr size_t task_output_count = 64;
 
 // The indexes below `count`, ascending by get_value(index), whose first 8 bytes must be its most significant.
@@ -79,7 +80,12 @@ class BlockSettlement {
   }
 
   void settle(BlockResult& result, ResultHeader& header, WorkerPool& pool) {
-    pool.run_for_each(updates_.size(), task_account_count, [&](size_t index) { build_update(index); });
+    pool.run_parallel(updates_.size(), task_account_count, [&](size_t begin, size_t end) {
+      const std::vector<Hash> salts = crypto::compute_hashes(end - begin, [&](crypto::HashBatch& batch, size_t offset) {
+        secret_.add_prf(batch, "update-salt", height_.value, slots_[begin + offset]);
+      });
+      for (size_t index = begin; index < end; ++index) build_update(index, salts[index - begin]);
+    });
 
     const size_t output_count = get_padded_count(notes_.size(), "output-count");
     output_groups_.resize((output_count + task_output_count - 1) / task_output_count);
@@ -113,7 +119,7 @@ class BlockSettlement {
     return compute_padded_count(real_count, secret_.compute_prf(purpose, height_.value));
   }
 
-  void build_update(size_t index) {
+  void build_update(size_t index, const Hash& salt) {
     const uint32_t slot = slots_[index];
     const TouchedAccount& account = effects_.accounts[slot];
     AccountUpdate& update = updates_[index];
@@ -122,7 +128,7 @@ class BlockSettlement {
     update.is_registered = account.index.has_value();
     update.is_compact = update.is_registered;
     update.previous_height = account.previous_height;
-    update.salt = crypto::truncate_bytes<sizeof(crypto::Salt)>(secret_.compute_prf("update-salt", height_.value, slot));
+    update.salt = crypto::truncate_bytes<sizeof(crypto::Salt)>(salt);
     update.balance = account.balance;
     update.first_note_index = account.first_note_index;
     update.first_fill_number = account.first_fill_number;
@@ -219,16 +225,26 @@ class BlockSettlement {
   AccountUpdates commit_updates(std::vector<AccountId>& dummy_ids, WorkerPool& pool) {
     std::vector<Hash> leaves(compute_update_leaf_count(effects_));
     dummy_ids.resize(leaves.size() - updates_.size());
-    pool.run_for_each(leaves.size(), task_account_count, [&](size_t index) {
-      leaves[index] = index < updates_.size() ? updates_[index].compute_leaf_hash()
-                                              : secret_.compute_prf("dummy-update", height_.value, index);
+    std::vector<Bytes> encodings(updates_.size());
+    pool.run_parallel(leaves.size(), task_leaf_count, [&](size_t begin, size_t end) {
+      crypto::HashBatch batch(end - begin);
+      Bytes buffer;
+      for (size_t index = begin; index < std::min(end, updates_.size()); ++index) {
+        buffer.clear();
+        Encoder(buffer).write(updates_[index]);
+        encodings[index] = buffer;
+        batch.add_tagged(AccountUpdate::tag, buffer);
+      }
+      for (size_t index = std::max(begin, updates_.size()); index < end; ++index)
+        secret_.add_prf(batch, "dummy-update", height_.value, index);
+      batch.take_hashes(std::span(leaves).subspan(begin, end - begin));
     });
     for (size_t index = 0; index < dummy_ids.size(); ++index) {
       Hash& leaf = leaves[updates_.size() + index];
       dummy_ids[index] = crypto::truncate_bytes<sizeof(AccountId)>(leaf);
       leaf = compute_dummy_leaf(dummy_ids[index]);
     }
-    return {std::move(updates_), leaves};
+    return {std::move(updates_), leaves, std::move(encodings)};
   }
 
   const Effects& effects_;

@@ -7,15 +7,16 @@ bool SignedPromise::has_valid_signature(const Committee& committee) const {
                                   compute_signing_hash(committee.get_chain_id(), promise), signature);
 }
 
+constexpr std::string_view leaf_tag = "tuvalo/promise-leaf";
+
 Hash compute_promise_leaf(const crypto::OrderFingerprint& order) {
-  return crypto::compute_tagged_hash("tuvalo/promise-leaf", order.get_bytes());
+  return crypto::compute_tagged_hash(leaf_tag, order.get_bytes());
 }
 
 std::vector<Hash> compute_promise_leaves(std::span<const crypto::OrderFingerprint> orders) {
-  std::vector<Hash> leaves;
-  leaves.reserve(orders.size());
-  for (const auto& order : orders) leaves.push_back(compute_promise_leaf(order));
-  return leaves;
+  return crypto::compute_hashes(orders.size(), [&](crypto::HashBatch& batch, size_t index) {
+    batch.add_tagged(leaf_tag, orders[index].get_bytes());
+  });
 }
 
 PromisedLeaves PromisedLeaves::select_leaves(size_t offset, size_t count) const {

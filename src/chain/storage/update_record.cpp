@@ -101,12 +101,16 @@ class UpdateReader {
 Bytes seal_updates(const StorageKey& key, Height height, std::span<const StoredUpdate> updates) {
   std::vector<DirectoryEntry> directory;
   directory.reserve(updates.size());
+  size_t update_bytes = 0;
+  for (const StoredUpdate& update : updates) update_bytes += update.update.size();
+  const size_t padded_size = updates.empty() ? 0 : get_padded_size(update_bytes, update_padding_bytes);
   Bytes plaintext;
+  plaintext.reserve(padded_size);
   for (const StoredUpdate& update : updates) {
     directory.push_back({update.account_id, update.leaf, static_cast<uint32_t>(update.update.size())});
     Encoder(plaintext).write_bytes(update.update);
   }
-  if (!updates.empty()) plaintext.resize(get_padded_size(plaintext.size(), update_padding_bytes));
+  plaintext.resize(padded_size);
   Bytes record = encode(key.seal(get_context(height, 0), encode(directory)));
   record.reserve(record.size() + (plaintext.size() / chunk_size + 1) * sealed_chunk_size);
   for (size_t offset = 0; offset < plaintext.size(); offset += chunk_size) {

@@ -20,7 +20,7 @@ void encode_proven_updates(Bytes& frame, const protocol::ResultCertificate& cert
 
   Encoder encoder(frame);
   encoder.write(message_index, certificate, leaf_indexes, static_cast<uint32_t>(indexes.size()));
-  for (const uint32_t index : indexes) encoder.write(updates.get_updates()[index]);
+  for (const uint32_t index : indexes) encoder.write_bytes(updates.get_encoding(index));
   encoder.write(updates.get_tree().get_multi_proof(leaf_indexes));
 }
 

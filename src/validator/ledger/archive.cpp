@@ -39,13 +39,12 @@ void Archive::store_block(const ExecutedBlockPtr& block, const ResultCertificate
 }
 
 StorageResult<> Archive::store_leaves(const ExecutedBlock& block) {
-  std::vector<LeafPrefix> leaves;
-  leaves.reserve(block.opened->order_count);
+  std::vector<crypto::OrderFingerprint> fingerprints;
   for (const execution::DecryptedBatchPtr& batch : block.opened->carried_entries) {
-    if (!batch) continue;
-    for (const crypto::OrderFingerprint& fingerprint : batch->list_fingerprints())
-      leaves.push_back(get_leaf_prefix(compute_promise_leaf(fingerprint)));
+    if (batch) std::ranges::copy(batch->list_fingerprints(), std::back_inserter(fingerprints));
   }
+  std::vector<LeafPrefix> leaves(fingerprints.size());
+  std::ranges::transform(compute_promise_leaves(fingerprints), leaves.begin(), get_leaf_prefix);
   const Height height = block.opened->block->height;
   first_leaf_height_ = height - std::min(height.value, block.evidence_window_blocks + max_promise_ancestor_count);
   return context_.leaves->put_leaves(height, leaves);

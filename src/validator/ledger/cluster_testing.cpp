@@ -24,12 +24,13 @@ TestValidator::TestValidator(TestCluster& cluster, ValidatorIndex index)
 
 void TestValidator::start() {
   if (disk->get_used_bytes() == 0) finalized_block = nullptr;
-  const LedgerEnvironment environment{{*this, execution_runner, replica_runner, *this, log_runner, archive_runner, *this},
-                                      cluster_,
-                                      *disk,
-                                      storage::make_test_key(),
-                                      checker_,
-                                      *this};
+  const LedgerEnvironment environment{
+      {*this, execution_runner, replica_runner, *this, log_runner, archive_runner, *this},
+      cluster_,
+      *disk,
+      storage::make_test_key(),
+      checker_,
+      *this};
   RecoveredLedger recovered = require_value(Ledger::open(chain->genesis, options, environment));
   ledger = std::move(recovered.ledger);
   newest_epoch = recovered.committees.back()->get_epoch();

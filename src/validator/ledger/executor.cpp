@@ -84,8 +84,9 @@ void Executor::roll_back(const Speculation& speculation, Task opening) {
   handlers_.copy_executed_state([this, pipeline = pipeline_, started_at,
                                  opening = std::move(opening)](const std::shared_ptr<execution::State>& copy) {
     const Instant now = context_.clock.get_now();
-    context_.runners.core.post(
-        [this, resumes_at = now + (now - started_at) * rollback_pause_factor] { speculation_resumes_at_ = resumes_at; });
+    context_.runners.core.post([this, resumes_at = now + (now - started_at) * rollback_pause_factor] {
+      speculation_resumes_at_ = resumes_at;
+    });
     context_.runners.execution.post([this, pipeline, copy] {
       if (pipeline->state) std::swap(*pipeline->state, *copy);
       // Freeing the discarded state would delay the block.

@@ -9,9 +9,9 @@
 #include <deque>
 #include <mutex>
 
+#include "execution/state.hpp"
 #include "ledger/block_queue.hpp"
 #include "ledger/context.hpp"
-#include "execution/state.hpp"
 
 namespace tuvalo::ledger {
 

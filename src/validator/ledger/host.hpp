@@ -10,12 +10,12 @@ namespace tuvalo::ledger {
 
 struct Runners {
   TaskRunner& core;
-  TaskRunner& execution;    // State::apply()
-  TaskRunner& replica;      // the copy of the state that is read and serialized
-  TaskRunner& snapshot;     // snapshot files
-  TaskRunner& log;          // appends and syncs that votes wait for
-  TaskRunner& archive;      // results, reads of history, and peers' requests
-  WorkerPool& compute;      // opening and settling blocks
+  TaskRunner& execution;  // State::apply()
+  TaskRunner& replica;    // the copy of the state that is read and serialized
+  TaskRunner& snapshot;   // snapshot files
+  TaskRunner& log;        // appends and syncs that votes wait for
+  TaskRunner& archive;    // results, reads of history, and peers' requests
+  WorkerPool& compute;    // opening and settling blocks
 };
 
 // The state that execution continues from: the genesis or a snapshot.

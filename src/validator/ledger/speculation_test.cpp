@@ -76,7 +76,8 @@ TEST_F(SpeculationTest, LaterBlocksAreAppliedWhileASlowSpeculationSettles) {
   bool is_waiting = false;
   Height executed_height;
   validator.on_parallel_step = [&] {
-    if (get_applied_count() == 0 || validator.execution_runner.is_running_task || std::exchange(is_waiting, true)) return;
+    if (get_applied_count() == 0 || validator.execution_runner.is_running_task || std::exchange(is_waiting, true))
+      return;
     EXPECT_TRUE(cluster.run_until([&] { return get_applied_count() >= 3; }));
     executed_height = validator.ledger->get_status().executed_height;
   };

@@ -29,7 +29,7 @@ std::vector<StoredUpdate> make_stored_updates(const execution::BlockResult& resu
     const AccountUpdate& update = updates.get_updates()[index];
     StoredUpdate& entry = stored[updates.get_leaf_index(index)];
     entry.account_id = update.account;
-    entry.update = encode(update);
+    entry.update.assign(updates.get_encoding(index).begin(), updates.get_encoding(index).end());
   }
   return stored;
 }

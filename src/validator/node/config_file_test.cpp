@@ -45,9 +45,8 @@ class ConfigFileTest : public testing::Test {
 auto get_tunable_values(const ValidatorConfig& config) {
   return std::tuple(config.max_body_bytes, config.batch_interval, config.deferral_interval, config.threads.verification,
                     config.threads.compute, config.threads.peer, config.threads.has_network_threads,
-                    config.executes_speculatively, config.lanes.fetch_delay,
-                    config.lanes.max_direct_bytes_per_second, config.lanes.max_pool_bytes,
-                    config.verification.hedge_delay, config.verification.hedge_interval,
+                    config.executes_speculatively, config.lanes.fetch_delay, config.lanes.max_direct_bytes_per_second,
+                    config.lanes.max_pool_bytes, config.verification.hedge_delay, config.verification.hedge_interval,
                     config.verification.report_interval, config.verification.checks_every_batch, config.log_level.name,
                     config.max_update_bytes, config.update_retention_blocks, config.history_retention_blocks,
                     config.max_served_bytes_per_second);

@@ -42,7 +42,8 @@ void IngressService::add_certificate(const protocol::ResultCertificate& certific
 }
 
 void IngressService::read_state(std::function<void(const execution::State*)> read) {
-  context_.core.post([this, read = std::move(read)]() mutable { context_.ledger.read_certified_state(std::move(read)); });
+  context_.core.post(
+      [this, read = std::move(read)]() mutable { context_.ledger.read_certified_state(std::move(read)); });
 }
 
 void IngressService::load_collateral() {

@@ -1,5 +1,6 @@
 #include "node/verification_service.hpp"
 
+#include "node/verifier.hpp"
 #include "util/overloaded.hpp"
 
 namespace tuvalo::node {
@@ -8,6 +9,9 @@ namespace {
 // Work is handed out this far ahead. What waits longer can still be dropped when peers' verdicts arrive first.
 constexpr double window_seconds = 0.025;
 constexpr size_t min_window_order_count = 32;
+// Checks that no block waits for are held this long to fill a task. A vector of signatures costs the same however few
+// of its lanes are used, and each task wakes three threads.
+constexpr Duration max_check_hold = 5ms;
 // A validator is overloaded when its backlog exceeds the median by a quarter and this much. Shorter delays are
 // cheaper to cover by hedging.
 constexpr uint32_t overload_margin_ms = 50;
@@ -147,12 +151,12 @@ void VerificationService::match_witnesses(const std::vector<verification::MatchW
 }
 
 void VerificationService::run_scheduler_commands() {
-  std::vector<std::pair<protocol::BatchPtr, protocol::WitnessesPtr>> batches;
   for (verification::Command& command : scheduler_.take_commands(context_.clock.get_now())) {
     std::visit(Overloaded{
                    [&](verification::FetchWitnesses& fetch) { edit_witnesses().fetch_witnesses(fetch.digest); },
                    [&](verification::CheckBatch& check) {
-                     batches.emplace_back(check.batch, witnesses_.find_witnesses(check.batch->header.hash));
+                     held_checks_.emplace_back(check.batch, witnesses_.find_witnesses(check.batch->header.hash));
+                     held_order_count_ += check.batch->body.get_order_count();
                    },
                    [&](verification::BroadcastReports& reports) {
                      context_.transport.broadcast(std::move(reports.message), true);
@@ -163,8 +167,18 @@ void VerificationService::run_scheduler_commands() {
                },
                command);
   }
-  if (batches.empty()) return;
-  loop_.post([this, batches = std::move(batches), keys = keys_] {
+  post_due_checks();
+}
+
+void VerificationService::post_due_checks() {
+  if (held_checks_.empty()) return;
+  const Instant now = context_.clock.get_now();
+  if (held_order_count_ < get_task_item_count(context_.config.genesis.proof_iteration_count) &&
+      now < checks_posted_at_ + max_check_hold && !scheduler_.has_proposed_duty())
+    return;
+  checks_posted_at_ = now;
+  held_order_count_ = 0;
+  loop_.post([this, batches = std::exchange(held_checks_, {}), keys = keys_] {
     for (const auto& [batch, witnesses] : batches) check_batch(batch, witnesses, keys);
   });
 }

@@ -55,6 +55,7 @@ class VerificationService {
   void run_commands();
   void run_witness_commands();
   void run_scheduler_commands();
+  void post_due_checks();
   // Runs on `loop_`.
   void match_witnesses(const std::vector<verification::MatchWitnesses>& matches, const execution::KeyRing& keys);
   // Runs on `loop_`. `witnesses` is null for a batch of protocol version 1.
@@ -71,6 +72,9 @@ class VerificationService {
   net::Loop& loop_;
   CheckDispatcher dispatcher_;
   net::CoalescedTask drain_{context_.core, [this] { run_commands(); }};
+  std::vector<std::pair<protocol::BatchPtr, protocol::WitnessesPtr>> held_checks_;
+  size_t held_order_count_ = 0;
+  Instant checks_posted_at_;
   Task on_block_synced_;
   Instant hedge_timer_time_ = Instant::max();
 };

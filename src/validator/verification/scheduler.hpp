@@ -100,6 +100,9 @@ class Scheduler {
   const protocol::Verdict* find_verdict(const protocol::Hash& digest) const;
   bool is_decided(const protocol::Hash& digest) const { return find_verdict(digest) != nullptr; }
 
+  // Whether a proposed block waits for one of the CheckBatch commands that are this validator's duty.
+  bool has_proposed_duty() const;
+
   std::vector<Command> take_commands(Instant now);
 
   const Ranking& get_ranking() const { return ranking_; }
@@ -167,7 +170,6 @@ class Scheduler {
   void await_verdict(Entry& entry);
   void escalate(Entry& entry);
   void escalate_late_batches();
-  bool has_proposed_duty() const;
   bool is_proposed(const protocol::LaneTip& tip) const;
   void send_reports(Instant now);
   void start_check(const protocol::Hash& digest, Instant due_time, bool is_hedge);
