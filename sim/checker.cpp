@@ -57,7 +57,24 @@ void Checker::on_executed(size_t host, const execution::BlockResultPtr& result) 
   if (is_new) record_effects(*result);
 }
 
+void Checker::check_money(const execution::BlockResult& result) {
+  protocol::Money transferred;
+  protocol::Money fees;
+  for (const protocol::AccountUpdate& update : result.updates.get_updates()) {
+    for (const protocol::TradingEvent& event : update.events) {
+      if (const auto* fill = std::get_if<protocol::FillEvent>(&event)) fees += fill->fee;
+      const auto* transfer = std::get_if<protocol::TransferEvent>(&event);
+      if (transfer == nullptr) continue;
+      transferred += transfer->amount + transfer->fee;
+      transfer_count_ += transfer->amount.value < 0 ? 1 : 0;
+    }
+  }
+  if (transferred.value != 0 || fees.value < 0)
+    fail("the transfers at height {} sum to {}, and the fees to {}", result.header.height, transferred, fees);
+}
+
 void Checker::record_effects(const execution::BlockResult& result) {
+  check_money(result);
   const Height height = result.header.height;
   for (const protocol::AccountUpdate& update : result.updates.get_updates()) {
     for (const protocol::OrderOutcome& outcome : update.outcomes) {

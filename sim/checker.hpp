@@ -59,6 +59,7 @@ class Checker {
   const protocol::EpochInfo& get_epoch_info() const { return epoch_info_; }
   size_t get_slashed_count() const { return slashed_.size(); }
   bool is_slashed(protocol::ValidatorIndex validator) const { return slashed_.contains(validator); }
+  size_t get_transfer_count() const { return transfer_count_; }
   size_t get_fill_count() const { return fill_count_; }
 
  private:
@@ -92,6 +93,7 @@ class Checker {
   void check_stream_order(const Execution& execution);
   void check_drop(const Execution& execution);
   void report(const std::string& violation);
+  void check_money(const execution::BlockResult& result);
   void record_effects(const execution::BlockResult& result);
 
   Scheduler& scheduler_;
@@ -110,6 +112,7 @@ class Checker {
   std::map<StreamKey, StreamHead> stream_heads_;
   std::set<protocol::OrderId> dropped_ids_;
   std::set<protocol::ValidatorIndex> slashed_;
+  size_t transfer_count_ = 0;
   size_t fill_count_ = 0;
 };
 

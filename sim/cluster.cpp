@@ -33,6 +33,8 @@ protocol::Genesis make_genesis(const ClusterOptions& options) {
                                   protocol::Stake(stake_usd * protocol::micro_usd_per_usd)});
   }
   genesis.protocol_version = options.protocol_version;
+  if (genesis.protocol_version > protocol::last_frozen_version)
+    genesis.markets[0].fee_tiers = {{protocol::Money(1'000 * protocol::micro_usd_per_usd), -100, 300}};
   return genesis;
 }
 

@@ -385,11 +385,12 @@ class Scenario {
       dropped_count += trader.get_dropped_count();
     }
     const execution::BlockResultPtr result = checker_.find_result(checker_.get_executed_height());
-    return fmt::format("ms={} tasks={} blocks={} epochs={} saved={} dropped={} fills={} slashed={} {} root={}",
-                       scheduler_.get_now().time_since_epoch() / 1ms, scheduler_.get_task_count(),
-                       checker_.get_finalized_height(), checker_.get_epoch_info().epoch, saved_count, dropped_count,
-                       checker_.get_fill_count(), checker_.get_slashed_count(), cluster_.promises.summarize(),
-                       result ? to_hex(std::span(result->header.hash).first(8)) : "none");
+    return fmt::format(
+        "ms={} tasks={} blocks={} epochs={} saved={} dropped={} fills={} transfers={} slashed={} {} root={}",
+        scheduler_.get_now().time_since_epoch() / 1ms, scheduler_.get_task_count(), checker_.get_finalized_height(),
+        checker_.get_epoch_info().epoch, saved_count, dropped_count, checker_.get_fill_count(),
+        checker_.get_transfer_count(), checker_.get_slashed_count(), cluster_.promises.summarize(),
+        result ? to_hex(std::span(result->header.hash).first(8)) : "none");
   }
 
   Cluster cluster_;

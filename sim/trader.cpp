@@ -10,6 +10,10 @@ namespace {
 
 std::string format_id(const OrderId& id) { return to_hex(std::span(id).first(4)); }
 
+crypto::TraderKeys derive_keys(HostId host) {
+  return crypto::TraderKeys::from_seed(crypto::hash_encoded("sim/trader", host));
+}
+
 // Keeps the cancels, followed by the placements as post-only orders.
 void convert_to_ladder(std::vector<AccountOperation>& operations) {
   std::erase_if(operations, [](AccountOperation& operation) {
@@ -26,7 +30,7 @@ Trader::Trader(Cluster& cluster, HostId host, const TraderOptions& options)
       checker_(cluster.checker),
       host_(host),
       is_faulty_(options.is_faulty),
-      keys_(crypto::TraderKeys::from_seed(crypto::hash_encoded("sim/trader", host))),
+      keys_(derive_keys(host)),
       process_(cluster.create_process(host, conditions)),
       loop_(process_.create_loop("client", net::Priority::latency_critical)),
       client_(client::start_client({.verifier = client::ChainVerifier::create(cluster.genesis).value(),
@@ -58,6 +62,7 @@ void Trader::tick() {
       else
         submit_order();
     }
+    if (++tick_count_ % 8 == 0) submit_transfer();
   } else if (is_trading_ && get_unresolved_count() == 0) {
     track(client_->register_account(keys_));
   }
@@ -84,6 +89,12 @@ void Trader::submit_order() {
       .expiry_blocks = scheduler.draw_chance(80) ? default_expiry_blocks : 1 + scheduler.draw(max_expiry_blocks),
       .requires_predecessor = scheduler.draw_chance(5)};
   track(client_->submit(keys_.get_account_id(), draw_action(), options));
+}
+
+// The recipient is the trader of the previous host, which may be unregistered or absent.
+void Trader::submit_transfer() {
+  const AccountId recipient = derive_keys(host_ - 1).get_account_id();
+  track(client_->submit(keys_.get_account_id(), Transfer{min_transfer + static_cast<int64_t>(tick_count_), recipient}));
 }
 
 void Trader::submit_batch() {

@@ -38,6 +38,7 @@ class Trader final : client::Listener {
   protocol::TradingAction draw_action();
   void submit_order();
   void submit_batch();
+  void submit_transfer();
   void submit_faulty_bundle();
   void track(const client::SubmitResult& order_id);
   void resolve(const client::OrderRef& order, OrderState state);
@@ -64,6 +65,7 @@ class Trader final : client::Listener {
   bool is_trading_ = true;
   bool is_registered_ = false;
   protocol::ClientOrderId next_client_order_id_ = 1;
+  uint64_t tick_count_ = 0;
   uint64_t faulty_sequence_ = 1;
   std::map<protocol::OrderId, OrderState> orders_;
   protocol::Height last_update_height_;

@@ -31,6 +31,7 @@ constexpr protocol::Size order_size{23'918'267};
 constexpr protocol::ClientOrderId first_order_id = 0x5EC2E7'1D'9A4B'3C71;
 constexpr Money deposit_amount{918'273'645'546'373};
 constexpr Money withdrawal_amount{7'364'918'253'647};
+constexpr Money transfer_amount{291'837'465'519};
 
 using Sources = std::map<std::string, std::string>;  // name to contents
 
@@ -166,8 +167,9 @@ class LeakTest : public testing::Test {
       markers.add_compact_values("price and size", price, order_size);
     }
     markers.add_number("size", order_size.value, exchange::format_size(order_size, market));
-    for (const Money amount : {deposit_amount, deposit_amount + devnet.header.initial_balance, withdrawal_amount,
-                               Money(fill_price.value * order_size.value)}) {
+    for (const Money amount :
+         {deposit_amount, deposit_amount + devnet.header.initial_balance, withdrawal_amount, transfer_amount,
+          transfer_amount - protocol::activation_fee, Money(fill_price.value * order_size.value)}) {
       markers.add_number("amount", amount.value, exchange::format_money(amount));
       markers.add_compact_values("amount", amount);
     }
@@ -176,8 +178,7 @@ class LeakTest : public testing::Test {
       markers.add_compact_values("client order id", first_order_id + offset);
     }
     markers.add_bytes("destination", protocol::get_evm_address(destination));
-    for (const uint32_t trader : {0, 1}) {
-      const crypto::TraderKeys keys = devnet.derive_trader_keys(trader);
+    for (const crypto::TraderKeys& keys : {devnet.derive_trader_keys(0), devnet.derive_trader_keys(1), sub_account}) {
       markers.add_bytes("account", keys.get_account_id());
       markers.add_bytes("signer", keys.account_key.get_public_key());
       markers.add_bytes("stealth key", keys.stealth_public_keys.spend_key);
@@ -205,6 +206,8 @@ class LeakTest : public testing::Test {
     execute(1, protocol::PlaceOrder{first_order_id + 1, 0, Side::buy, refused_price, order_size}, true);
     execute(1, protocol::CancelOrder{first_order_id + 2, 0}, true);
     execute(1, protocol::Withdraw{withdrawal_amount, destination});
+    run_tuvalo_to_success({"key", "register", "--devnet", devnet.directory, "--trader", "1", "--sub-account", "1"});
+    execute(1, protocol::Transfer{transfer_amount, sub_account.get_account_id()});
     return fill.height;
   }
 
@@ -298,6 +301,7 @@ class LeakTest : public testing::Test {
   RecordingVerifier verifier;
   const Cluster cluster{write_trace(trace_directory), "create"};
   const devnet::Devnet& devnet = cluster.get_devnet();
+  const crypto::TraderKeys sub_account = devnet.derive_trader_keys(1).derive_sub_account(1);
   Markers markers;
 };
 

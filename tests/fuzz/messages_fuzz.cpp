@@ -76,7 +76,8 @@ std::vector<Bytes> make_plaintext_seeds() {
   std::vector<Bytes> seeds = make_value_seeds<Action>();
   for (const Bytes& seed : make_value_seeds<Action>())
     seeds.push_back(encode(encode_bundle(decode<Action>(seed).value())));
-  for (const NoteKind kind : {NoteKind::fill, NoteKind::funding, NoteKind::deposit, NoteKind::withdrawal}) {
+  for (const NoteKind kind :
+       {NoteKind::fill, NoteKind::funding, NoteKind::deposit, NoteKind::withdrawal, NoteKind::transfer}) {
     seeds.push_back(encode(encode_note({.kind = kind, .amount = Money(5)}, {})));
   }
   return seeds;

@@ -21,6 +21,7 @@ export type {
   AccountSnapshot,
   AccountUpdate,
   Decimal,
+  FeeTier,
   MarketParameters,
   MarketsSnapshot,
   RefusalReason,
@@ -28,7 +29,7 @@ export type {
 } from "./schema/trading.js";
 export type { Statement, StatementEntry, StatementOptions } from "./statement.js";
 export { Trader } from "./trader.js";
-export type { Amendment, BatchOperation, Operation, OrderRequest } from "./submission.js";
+export type { Amendment, BatchOperation, Operation, OrderRequest, Transfer } from "./submission.js";
 export type { BatchOptions, SubmitOptions, TraderEvents, TraderOptions, TraderStatus } from "./trader.js";
 export type { TlsCertificate } from "./endorsement.js";
 export type { OpenTransport, Transport, TransportOptions } from "./transport.js";

@@ -7,6 +7,7 @@ import {
   anyBoolean,
   anyBytes,
   anyFunction,
+  anyObject,
   anyString,
   anyValue,
   arrayOf,
@@ -19,7 +20,8 @@ import {
 import * as codecs from "./codec.js";
 import * as keys from "./crypto/keys.js";
 import * as decimals from "./decimal.js";
-import { accountId, viewerKey } from "./key-checks.js";
+import * as fees from "./fees.js";
+import { accountId, traderKeys, viewerKey } from "./key-checks.js";
 import type { Decimal } from "./schema/trading.js";
 import * as statements from "./statement.js";
 import type * as transports from "./transport.js";
@@ -47,12 +49,14 @@ export const deriveKeys = checked({
     checkPhraseOptions(value, path);
   }),
 })(keys.deriveKeys);
+export const deriveSubAccount = checked({ keys: traderKeys, index: integerIn(0, 2 ** 32 - 1) })(keys.deriveSubAccount);
 export const parseKeyFile = checked({ text: anyString })(keys.parseKeyFile);
 export const parseViewerKey = checked({ text: anyString })(keys.parseViewerKey);
 export const formatViewerKey = checked({ key: viewerKey })(keys.formatViewerKey);
 export const parseAccountId = checked({ text: anyString })(accountIds.parseAccountId);
 export const formatAccountId = checked({ accountId })(accountIds.formatAccountId);
 
+export const getFeeRates = checked({ market: anyObject, rollingVolume: anyBigInt })(fees.getFeeRates);
 export const parseUnits = checked({ text: anyString, unit })(decimals.parseUnits);
 export const formatUnits = checked({ count: anyBigInt, unit })(decimals.formatUnits);
 

@@ -1,10 +1,17 @@
 // Checks and encodes the operations of one call of the trader, which stay together in one bundle.
+import { parseAccountId } from "./account-id.js";
 import { packAction } from "./action-slots.js";
 import { encodeExactly } from "./codec.js";
 import { maxBundleSlotCount, slotSize } from "./crypto/bundle.js";
 import { Action, PlaceOrder, TradingAction } from "./schema/trading.js";
 
-export type Operation = TradingAction | Exclude<Action, { kind: "trading" | "register" }>;
+/** `recipient` is the text form of an account id, whose checksum catches a typo. */
+export interface Transfer {
+  readonly kind: "transfer";
+  readonly amount: bigint;
+  readonly recipient: string;
+}
+export type Operation = TradingAction | Transfer | Exclude<Action, { kind: "trading" | "register" | "transfer" }>;
 export type OrderRequest = Pick<PlaceOrder, "clientOrderId" | "market" | "side" | "size"> & Partial<PlaceOrder>;
 /** A `placeOrder` or an `amendOrder` may leave out the same fields as in the method of that name. */
 export type BatchOperation = Operation | ({ kind: "placeOrder" } & OrderRequest) | ({ kind: "amendOrder" } & Amendment);
@@ -77,9 +84,20 @@ function encodeAction(action: Action): EncodedAction {
   return { slots, isNamedCancel: named?.kind === "cancelOrder", clientOrderId: named?.clientOrderId };
 }
 
+const revocationKinds: readonly string[] = ["revokeKey", "revokeKeyAndCancelOrders"];
+const plainKinds = new Set([...revocationKinds, "authorizeKey", "authorizeReadKey", "withdraw"]);
+
+function isEncodedAsIs(operation: Operation): operation is Extract<Operation, Action> {
+  return plainKinds.has(operation.kind);
+}
+
 function encodeOperation(operation: Operation): EncodedAction {
-  if (operation.kind === "authorizeKey" || operation.kind === "revokeKey" || operation.kind === "withdraw") {
-    return encodeAction(operation);
+  if (isEncodedAsIs(operation)) return encodeAction(operation);
+  if (operation.kind === "transfer") {
+    if (typeof operation.recipient !== "string") {
+      throw new TypeError("transfer: recipient must be a string, as formatAccountId returns");
+    }
+    return encodeAction({ ...operation, recipient: parseAccountId(operation.recipient) });
   }
   // A misspelled field is the more specific error, so this comes first.
   const action = encodeAction({ kind: "trading", action: operation });
@@ -94,7 +112,7 @@ function makeBatch(actions: readonly EncodedAction[], kind: EncodedBatch["kind"]
 }
 
 function getBatchKind(operations: readonly Operation[]): EncodedBatch["kind"] {
-  if (operations.length === 1 && operations[0]?.kind === "revokeKey") return "revocation";
+  if (operations.length === 1 && revocationKinds.includes(operations[0]?.kind ?? "")) return "revocation";
   return operations.every(lowersRisk) ? "cancels" : "orders";
 }
 

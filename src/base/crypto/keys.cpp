@@ -68,6 +68,12 @@ TraderKeys TraderKeys::from_seed(ByteView seed) {
           .stealth_public_keys = {spend.get_public_key(), viewer.get_public_key()}};
 }
 
+TraderKeys TraderKeys::derive_sub_account(uint32_t index) const {
+  if (index == 0) return *this;
+  Hasher hasher("tuvalo/sub-account");
+  return from_seed(SecretKey(hasher.update(account_key.get_secret().bytes).update(encode(index)).finish()).bytes);
+}
+
 Result<TraderKeys> TraderKeys::from_phrase(std::string_view phrase, std::string_view passphrase) {
   const WalletSeed seed = TUVALO_TRY(derive_wallet_seed(phrase, passphrase));
   return from_seed(seed.bytes);

@@ -39,6 +39,10 @@ struct TraderKeys {
   static TraderKeys from_seed(ByteView seed);
   [[nodiscard]] static Result<TraderKeys> from_phrase(std::string_view phrase, std::string_view passphrase = {});
 
+  // The keys of an ordinary account that these keys can always derive again. Nobody without the account key's secret
+  // can link the two, and the sub-account's keys reveal nothing of these. `index` 0 is this account itself.
+  TraderKeys derive_sub_account(uint32_t index) const;
+
   const AccountId& get_account_id() const { return viewer_key.account_id; }
 
   SigningKey account_key;

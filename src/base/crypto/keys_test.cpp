@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <boost/algorithm/string.hpp>
+#include <set>
 
 namespace tuvalo::crypto {
 namespace {
@@ -49,6 +50,20 @@ TEST(Mnemonic, ErrorsNamePositionAndQuoteNoWord) {
   EXPECT_THAT(get_error(phrase + " about"), HasSubstr("13 words"));
   EXPECT_THAT(get_error(""), HasSubstr("0 words"));
   EXPECT_THAT(derive_wallet_seed(phrase, "caf\xc3\xa9").error().message, HasSubstr("non-ASCII"));
+}
+
+TEST(SubAccount, SharesNoKeyWithItsOwnerOrAnotherSubAccount) {
+  std::set<PublicKey> public_keys;
+  for (const uint8_t seed : {1, 2}) {
+    const TraderKeys owner = TraderKeys::from_seed(Hash{seed});
+    EXPECT_EQ(owner.derive_sub_account(0).viewer_key, owner.viewer_key);
+    for (const uint32_t index : {0U, 1U, 2U, UINT32_MAX}) {
+      const TraderKeys keys = owner.derive_sub_account(index);
+      public_keys.insert(
+          {keys.account_key.get_public_key(), keys.stealth_public_keys.spend_key, keys.stealth_public_keys.viewer_key});
+    }
+  }
+  EXPECT_EQ(public_keys.size(), 2 * 4 * 3);
 }
 
 TEST(ViewerKey, TextRoundTripsAndDetectsEveryMistypedCharacter) {

@@ -16,6 +16,7 @@
 #include "exchange/review.hpp"
 #include "exchange/settings.hpp"
 #include "exchange/snapshot.hpp"
+#include "exchange/transfers.hpp"
 #include "exchange/triggers.hpp"
 #include "exchange/views.hpp"
 #include "util/assert.hpp"
@@ -125,6 +126,7 @@ void Exchange::begin_block(uint64_t height, uint64_t time_ms, const CascadeLimit
   // Room for the largest sweep. Untouched pages cost nothing, while growing would copy megabytes inside a block.
   state_->events.reserve(2 * order_match_steps_per_block);
   expire_blocked_ids(*state_);
+  expire_transfer_holds(*state_);
   fire_dead_man_switches(*state_);
 }
 
@@ -165,17 +167,16 @@ TradingResult Exchange::deposit(AccountIndex account, Money amount) {
 
 TradingResult Exchange::withdraw(AccountIndex account, Money amount) {
   if (account >= get_account_count()) return refuse(TradingRefusal::unknown_account);
-  if (amount.value <= 0) return refuse(TradingRefusal::invalid_amount);
-  if (state_->treasury.bad_debt > 0) return refuse(TradingRefusal::withdrawals_gated);
-  const WithdrawalLimit limit = compute_withdrawal_limit(*state_, account);
-  if (amount.value > limit.amount) return refuse(limit.refusal);
-  // Unrealized profit can exceed the deposits while an inherited bankruptcy waits.
-  if (amount.value > state_->treasury.net_deposits) return refuse(TradingRefusal::withdrawals_gated);
-  state_->treasury.net_deposits -= amount.value;
-  add_cash(state_->accounts[account], -amount.value);
-  state_->queue_review(account);
-  state_->emit(account, protocol::WithdrawalEvent{-amount});
-  return {};
+  return exchange::withdraw(*state_, account, amount);
+}
+
+TradingResult Exchange::transfer(AccountIndex sender, std::optional<AccountIndex> recipient, Money amount, Money fee) {
+  if (sender >= get_account_count()) return refuse(TradingRefusal::unknown_account);
+  // The check values every position, and a success settles two notes.
+  constexpr uint32_t transfer_work = 4;
+  Account& owner = state_->accounts[sender];
+  state_->get_block_work(owner).total += transfer_work + owner.open_position_count / positions_per_work_unit;
+  return exchange::transfer(*state_, sender, recipient, amount, fee);
 }
 
 TradingResult Exchange::deposit_to_insurance_fund(Money amount) {

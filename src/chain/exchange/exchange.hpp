@@ -2,7 +2,7 @@
 // It uses integers only and reads no clock, so equal calls give equal events and an equal encoding on every host.
 // It knows accounts by dense index; keys, signatures and oracle aggregation belong to the caller.
 //
-// For each block call begin_block(), then set the prices and call update_marks(), then any transfers and actions in
+// For each block call begin_block(), then set the prices and call update_marks(), then any deposits and actions in
 // order, then end_block(), and read get_events(). Encode only between end_block() and the next begin_block(). Const
 // functions may run concurrently.
 #pragma once
@@ -99,6 +99,10 @@ class Exchange {
   void update_marks();
   [[nodiscard]] TradingResult deposit(AccountIndex account, protocol::Money amount);
   [[nodiscard]] TradingResult withdraw(AccountIndex account, protocol::Money amount);
+  // Moves `amount` within the limits of withdraw(). `recipient` is another account, or empty if it does not exist. It
+  // pays `fee`, which is at most `amount`.
+  [[nodiscard]] TradingResult transfer(AccountIndex sender, std::optional<AccountIndex> recipient,
+                                       protocol::Money amount, protocol::Money fee = {});
   [[nodiscard]] TradingResult deposit_to_insurance_fund(protocol::Money amount);
   // A refusal emits no event. Events for other accounts (makers) may be among those of a success.
   // `keeps_hashed_ids` is protocol::is_id_keeping_stream() of the action's stream.

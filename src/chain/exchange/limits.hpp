@@ -12,6 +12,7 @@ inline constexpr int64_t max_lot_value = int64_t{1} << 46;      // price x tick_
 inline constexpr int64_t max_notional = int64_t{1} << 56;       // Of an order, or of a position when it grows.
 inline constexpr int64_t max_open_notional = int64_t{1} << 60;  // Open interest valued at a new oracle price.
 inline constexpr int64_t max_money = int64_t{1} << 62;          // Net deposits, and the amount of one event.
+inline constexpr int64_t max_daily_volume = int64_t{1} << 58;   // Of one account.
 
 // Counts. A chain-wide table that has reached its shared size admits accounts only up to their reserved share, and
 // nobody at twice that size (collateral.hpp).
@@ -27,8 +28,12 @@ inline constexpr uint32_t min_dead_man_timeout_ms = 100;
 // Windows, in blocks. Each covers the longest time from the signing of an action to its execution.
 inline constexpr uint64_t blocked_id_blocks = 40;
 inline constexpr uint64_t fired_switch_blocks = 40;
-inline constexpr uint64_t recent_period_blocks = 64;  // Marks and ids are recent in their period and the next.
-inline constexpr uint64_t mark_day_ms = 86'400'000;   // The period of Market::daily_marks.
+inline constexpr uint64_t recent_period_blocks = 64;   // Marks and ids are recent in their period and the next.
+inline constexpr uint64_t mark_day_ms = 86'400'000;    // The period of Market::daily_marks.
+inline constexpr uint64_t volume_day_ms = 86'400'000;  // The step of a rolling volume.
+// Money that an account received cannot be transferred on for this long. Collateral buys work and admission in each
+// block, so it would otherwise buy them again in every account that it passes.
+inline constexpr uint64_t transfer_hold_blocks = 40;
 
 // What collateral backs. Amounts are micro-USD.
 inline constexpr int64_t unfunded_entries = 2;

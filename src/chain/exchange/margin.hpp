@@ -50,7 +50,8 @@ inline Wide compute_kept_profit(const Market& market, const Position& position) 
   return market.keeps_profit ? compute_frozen_gain(market, position, market.get_mark()) : 0;
 }
 
-inline Wide compute_fee(Wide notional, uint32_t fee_ppm) { return divide_up(notional * fee_ppm, ppm_scale); }
+// A fee rounds up, and a rebate down.
+inline Wide compute_fee(Wide notional, int64_t fee_ppm) { return divide_up(notional * fee_ppm, ppm_scale); }
 
 // The position as a margin group of its own, without its open orders.
 Margins compute_position_margins(const Market& market, const Position& position);

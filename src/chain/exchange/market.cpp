@@ -1,5 +1,7 @@
 #include "exchange/market.hpp"
 
+#include "exchange/fees.hpp"
+
 namespace tuvalo::exchange {
 namespace {
 
@@ -61,6 +63,7 @@ Result<> validate_market_parameters(const protocol::MarketParameters& parameters
   TUVALO_TRY(check_range("min_notional", parameters.min_notional.value, 0, max_notional));
   TUVALO_TRY(check_range("taker_fee_ppm", parameters.taker_fee_ppm, 0, max_fee_ppm));
   TUVALO_TRY(check_range("maker_fee_ppm", parameters.maker_fee_ppm, 0, parameters.taker_fee_ppm));
+  TUVALO_TRY(validate_fee_tiers(parameters));
   TUVALO_TRY(check_range("price_band_bps", parameters.price_band_bps, 0, 100 * bps_scale));
   TUVALO_TRY(check_range("oracle_max_age_ms", parameters.oracle_max_age_ms, 1, protocol::funding_interval_ms));
   TUVALO_TRY(check_range("impact_notional", parameters.impact_notional.value, 1, max_notional));

@@ -3,6 +3,7 @@
 #include "exchange/bulk_cancel.hpp"
 #include "exchange/collateral.hpp"
 #include "exchange/dead_man_switch.hpp"
+#include "exchange/fees.hpp"
 #include "exchange/open_orders.hpp"
 #include "exchange/prefetch.hpp"
 #include "exchange/settlement.hpp"
@@ -30,9 +31,10 @@ Ledger copy_ledger(State& state, AccountIndex index, MarketId market) {
   return copy_ledger(state, account, *account.positions.find(market));
 }
 
-int64_t compute_taker_fee(const Market& market, const Taker& taker, int64_t price, int64_t size) {
+int64_t compute_taker_fee(const State& state, const Market& market, const Taker& taker, int64_t price, int64_t size) {
   const Wide notional = market.get_notional(price, size);
-  if (!taker.is_liquidation) return static_cast<int64_t>(compute_fee(notional, market.parameters.taker_fee_ppm));
+  if (!taker.is_liquidation)
+    return static_cast<int64_t>(compute_fee(notional, get_fee_rates(state, market, taker.account).taker_fee_ppm));
   const Wide surplus = market.get_notional(get_sign(taker.side) * (taker.limit_price - price), size);
   return static_cast<int64_t>(std::min(compute_fee(notional, liquidation_fee_ppm), surplus));
 }
@@ -42,9 +44,12 @@ bool exceeds_open_interest_cap(const Market& market, Wide open_interest) {
   return cap != 0 && open_interest * market.lot_value > cap;
 }
 
-FillOutcome compute_maker_fill(const Market& market, const Ledger& ledger, const Order& order, int64_t size) {
-  const auto fee =
-      static_cast<int64_t>(compute_fee(market.get_notional(order.price, size), market.parameters.maker_fee_ppm));
+// A liquidation's fee goes to the insurance fund, so it pays for no rebate.
+FillOutcome compute_maker_fill(const State& state, const Market& market, const Ledger& ledger, const Order& order,
+                               int64_t size, bool is_liquidation = false) {
+  const int32_t fee_ppm = get_fee_rates(state, market, order.account).maker_fee_ppm;
+  const auto fee = static_cast<int64_t>(
+      compute_fee(market.get_notional(order.price, size), is_liquidation ? std::max(fee_ppm, 0) : fee_ppm));
   return compute_fill(market, ledger, {order.side, order.price, size, fee, !order.reduce_only});
 }
 
@@ -78,8 +83,8 @@ Result<Trade, Obstacle> plan_trade(const State& state, const Market& market, con
   if (is_capped) size = neutral_size;
   if (size == 0) return end_taker(CancelReason::open_interest_cap);
 
-  const int64_t taker_fee = compute_taker_fee(market, taker, order.price, size);
-  Trade trade{compute_maker_fill(market, maker_ledger, order, size),
+  const int64_t taker_fee = compute_taker_fee(state, market, taker, order.price, size);
+  Trade trade{compute_maker_fill(state, market, maker_ledger, order, size, taker.is_liquidation),
               compute_fill(market, taker_ledger, {taker.side, order.price, size, taker_fee}),
               size - std::min(size, taker_closable) - std::min(size, maker_closable), is_capped};
   if (!is_fill_allowed(market, maker_ledger, trade.maker)) return end_maker(CancelReason::insufficient_margin);
@@ -167,7 +172,7 @@ int64_t MakerSimulator::fill_order(const Order& order, int64_t max_lots) {
   int64_t size = std::min(order.size, max_lots);
   if (order.reduce_only) size = std::min(size, ledger.position.get_closable_lots(order.side));
   if (size > 0 && !work.has_changed_margin && !has_expired_switch(state_, order.account, order.market)) {
-    const FillOutcome outcome = compute_maker_fill(market_, ledger, order, size);
+    const FillOutcome outcome = compute_maker_fill(state_, market_, ledger, order, size);
     if (is_fill_allowed(market_, ledger, outcome)) {
       ledger = outcome.ledger;
       return size;

@@ -37,8 +37,14 @@ class Comparison {
   std::vector<MarketParameters> add_markets() {
     std::vector<MarketParameters> markets;
     for (MarketId market = 0; market < market_count; ++market)
-      EXPECT_TRUE(engine_.add_market(markets.emplace_back(source_.draw_market(market))));
+      EXPECT_TRUE(engine_.add_market(markets.emplace_back(draw_market(market))));
     return markets;
+  }
+
+  MarketParameters draw_market(MarketId market) {
+    MarketParameters parameters = source_.draw_market(market);
+    source_.add_fee_tiers(parameters);
+    return parameters;
   }
 
   void update_marks() {
@@ -60,7 +66,7 @@ class Comparison {
       // Otherwise the mark lags until it moves together with a later one.
       if (source_.draw_chance(70)) update_marks();
     } else if (kind == 20 && source_.draw_chance(30)) {
-      const MarketParameters parameters = source_.draw_market(0);
+      const MarketParameters parameters = draw_market(0);
       TUVALO_TRY(engine_.update_market(0, parameters));
       model_.update_market(0, parameters);
       are_marks_updated_ = false;
@@ -118,7 +124,14 @@ class Comparison {
       return compare_results(engine_.deposit(account, amount), model_.deposit(account, amount.value), coverage);
     const Money limit = engine_.get_account_summary(account).withdrawable;
     const Money withdrawal = source_.draw_chance(50) && limit.value < INT64_MAX ? limit + source_.draw(0, 1) : amount;
-    return compare_results(engine_.withdraw(account, withdrawal), model_.withdraw(account, withdrawal.value), coverage);
+    if (source_.draw_chance(50))
+      return compare_results(engine_.withdraw(account, withdrawal), model_.withdraw(account, withdrawal.value),
+                             coverage);
+    std::optional<AccountIndex> recipient = source_.draw_account();
+    if (recipient == account) recipient.reset();
+    const Money fee(withdrawal.value > 0 ? withdrawal.value / source_.pick({1, 7, INT32_MAX, INT32_MAX}) : 0);
+    return compare_results(engine_.transfer(account, recipient, withdrawal, fee),
+                           model_.transfer(account, recipient, withdrawal.value, fee.value), coverage);
   }
 
   Result<> advance_block(std::set<std::string>& coverage) {
@@ -136,6 +149,7 @@ class Comparison {
 
     height_ += source_.pick({1, 1, 1, 1, 13, 40});
     time_ms_ += source_.draw_chance(5) ? 3'600'000 - time_ms_ % 3'600'000 : source_.pick({0, 50, 50, 50, 900, 5'000});
+    if (source_.draw_chance(2)) time_ms_ += source_.draw(1, 15) * volume_day_ms;
     CascadeLimits limits;
     if (has_tight_limits_) limits = {source_.draw(1, 9), source_.draw(1, 9), source_.draw(8, 40), source_.draw(1, 5)};
     engine_.begin_block(height_, time_ms_, limits);
@@ -160,6 +174,19 @@ class Comparison {
     return {};
   }
 
+  // The taker's fill follows the maker's.
+  static Result<> check_trade_fees(std::span<const AccountEvent> events, std::set<std::string>& coverage) {
+    const std::vector<FillEvent> fills = select_events<FillEvent>(events);
+    for (size_t index = 0; index < fills.size(); ++index) {
+      if (fills[index].fee >= Money(0)) continue;
+      coverage.insert("rebate");
+      const bool is_covered = fills[index].type == FillType::maker && fills.at(index + 1).type == FillType::taker &&
+                              fills[index].fee + fills[index + 1].fee > Money(0);
+      if (!is_covered) return make_error("the rebate of fill {} is not below its taker's fee", index);
+    }
+    return {};
+  }
+
   Result<> compare_events(std::set<std::string>& coverage) {
     const auto actual = engine_.get_events().subspan(std::exchange(event_count_, engine_.get_events().size()));
     const std::vector<reference::AccountEvent> expected = std::exchange(model_.events, {});
@@ -173,6 +200,7 @@ class Comparison {
       return make_error("event {} is {}, expected {}", left - actual.begin(), describe(left, actual.end()),
                         describe(right, expected.end()));
     }
+    TUVALO_TRY(check_trade_fees(actual, coverage));
     for (const auto& [account, event] : actual) {
       settled_[account] += get_cash_change(event).value_or(Money(0)).value;
       coverage.insert(fmt::format("event {}", event.index()));
@@ -249,6 +277,7 @@ TEST(Property, EngineAgreesWithModel) {
       EXPECT_TRUE(coverage.contains(name)) << name << " never occurred";
     }
   };
+  EXPECT_TRUE(coverage.contains("rebate"));
   expect_all("", get_last_value(TradingRefusal{}));
   expect_all("cancel ", get_last_value(CancelReason{}));
   expect_all("fill ", get_last_value(FillType{}));

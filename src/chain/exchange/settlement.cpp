@@ -1,7 +1,9 @@
 #include "exchange/settlement.hpp"
 
 #include "exchange/bulk_cancel.hpp"
+#include "exchange/fees.hpp"
 #include "exchange/open_orders.hpp"
+#include "util/assert.hpp"
 
 namespace tuvalo::exchange {
 namespace {
@@ -47,6 +49,19 @@ int64_t store_position(Market& market, AccountIndex account, Account& owner, con
   return std::exchange(position.size, after.size);
 }
 
+// The taker's fee covers the maker's rebate, so the treasury only ever receives their sum.
+void collect_fees(State& state, Market& market, const TradeParty& maker, const TradeParty& taker) {
+  const FillTerms& terms = taker.outcome.terms;
+  const bool is_liquidation = taker.type == protocol::FillType::liquidation;
+  const int64_t trading_fees = maker.outcome.terms.fee + (is_liquidation ? 0 : terms.fee);
+  TUVALO_ASSERT(trading_fees >= 0);
+  state.treasury.credit(state.treasury.fees, trading_fees);
+  if (is_liquidation) transfer_to_insurance(state, market, terms.fee);
+  if (market.parameters.fee_tiers.empty() || taker.type != protocol::FillType::taker) return;
+  for (const AccountIndex account : {maker.account, taker.account})
+    add_volume(state, account, market.get_notional(terms.price, terms.size));
+}
+
 // Returns the position's previous size.
 int64_t settle_fill(State& state, Market& market, const TradeParty& party) {
   const FillTerms& terms = party.outcome.terms;
@@ -54,11 +69,6 @@ int64_t settle_fill(State& state, Market& market, const TradeParty& party) {
   Account& account = state.accounts[party.account];
   account.cash = after.cash;
   account.cross = after.cross;
-  if (party.type == protocol::FillType::liquidation) {
-    transfer_to_insurance(state, market, terms.fee);
-  } else {
-    state.treasury.credit(state.treasury.fees, terms.fee);
-  }
   state.emit(party.account,
              protocol::FillEvent{party.client_order_id, market.id, terms.side, party.type, Price(terms.price),
                                  Size(terms.size), Size(party.remaining_size), Money(party.outcome.realized_pnl),
@@ -103,6 +113,7 @@ void finish_fill(State& state, Market& market, const TradeParty& party, int64_t 
 void settle_trade(State& state, Market& market, const TradeParty& maker, const TradeParty& taker) {
   settle_funding(state, market, maker);
   settle_funding(state, market, taker);
+  collect_fees(state, market, maker, taker);
   const int64_t old_maker_size = settle_fill(state, market, maker);
   const int64_t old_taker_size = settle_fill(state, market, taker);
   finish_fill(state, market, maker, old_maker_size);

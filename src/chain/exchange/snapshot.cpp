@@ -3,9 +3,11 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 
 #include "exchange/bulk_cancel.hpp"
+#include "exchange/fees.hpp"
 #include "exchange/migration.hpp"
 #include "exchange/open_orders.hpp"
 #include "exchange/order_entry.hpp"
+#include "exchange/transfers.hpp"
 #include "exchange/views.hpp"
 
 namespace tuvalo::exchange {
@@ -156,6 +158,10 @@ class StateDecoder {
     repeat([&] { decode_blocked_id(); });
     repeat([&] { decode_queued_review(); });
     if (decoder_.is_valid()) decode_deferred_work();
+    if (!is_old_format()) {
+      decode_volumes(decoder_, state_);
+      decode_transfer_holds(decoder_, state_);
+    }
     if (decoder_.is_valid()) check_totals();
     if (decoder_.is_valid() && is_old_format()) complete_migration(state_);
   }
@@ -471,6 +477,8 @@ void encode_state(const State& state, const std::function<void(ByteView)>& on_pa
   }
   encoder.write(state.triggers, state.armed_switches, state.blocked_id_queue, state.review_queue);
   encode_deferred_work(encoder, state, flush_if_large);
+  encode_volumes(encoder, state);
+  encoder.write(state.transfer_holds);
   on_part(bytes);
 }
 

@@ -7,6 +7,7 @@
 
 #include "exchange/account.hpp"
 #include "exchange/market.hpp"
+#include "exchange/rolling_volume.hpp"
 
 namespace tuvalo::exchange {
 
@@ -50,6 +51,13 @@ struct BlockedId {
   OrderKey key;
   uint64_t height = 0;
   TUVALO_FIELDS(key, height)
+};
+
+struct TransferHold {
+  AccountIndex account = 0;  // The recipient.
+  Money amount;
+  uint64_t height = 0;
+  TUVALO_FIELDS(account, amount, height)
 };
 
 using DeadManKey = std::pair<AccountIndex, std::optional<MarketId>>;
@@ -145,6 +153,8 @@ struct State {
   MarkMove move;
   // The accounts with a group whose equity was negative when the state left protocol version 3.
   std::vector<AccountIndex> inherited_bankruptcies;
+  std::vector<RollingVolume> volumes;       // By account. It ends with the last account that has had any.
+  std::deque<TransferHold> transfer_holds;  // Oldest first.
 
   // Derived from the above.
   std::vector<BySide<TriggerIndex>> trigger_indexes;
@@ -152,6 +162,7 @@ struct State {
   absl::btree_set<std::pair<uint64_t, DeadManKey>> dead_man_queue;
   boost::unordered_flat_map<OrderKey, uint64_t, OrderKeyHash> blocked_ids;  // With the height of the last cancel.
   RankedAccountSet<std::less<>> liquidation_queue;
+  boost::unordered_flat_map<AccountIndex, Wide> held_transfer_sums;
 
   // Not encoded, and without effect across blocks.
   uint64_t valuation_epoch = 1;  // Advances whenever anything changes that a valuation reads from a market.

@@ -62,6 +62,19 @@ class StepSource {
     return parameters;
   }
 
+  // Some tiers start at no volume, and some pay nearly the taker's whole fee as a rebate.
+  void add_fee_tiers(MarketParameters& parameters) {
+    FeeTier tier{Money(0), static_cast<int32_t>(parameters.maker_fee_ppm), parameters.taker_fee_ppm};
+    for (int64_t count = draw(0, 3); count > 0; --count) {
+      if (!parameters.fee_tiers.empty() || draw_chance(70)) tier.min_volume += draw_money(60);
+      const int64_t taker_fee_ppm = draw(std::max(1, 1 - tier.maker_fee_ppm), tier.taker_fee_ppm);
+      const int64_t maker_fee_ppm = draw(1 - taker_fee_ppm, std::min<int64_t>(tier.maker_fee_ppm, taker_fee_ppm));
+      tier.taker_fee_ppm = static_cast<uint32_t>(taker_fee_ppm);
+      tier.maker_fee_ppm = static_cast<int32_t>(draw_chance(30) ? 1 - taker_fee_ppm : maker_fee_ppm);
+      parameters.fee_tiers.push_back(tier);
+    }
+  }
+
   int64_t draw_mark(int64_t mark) {
     if (mark > 8 * base_price_ || mark < base_price_ / 8) return base_price_;
     if (draw_chance(6)) return draw_chance(70) ? mark * draw(2, 6) : 1 + mark / 4;

@@ -1,6 +1,7 @@
 #include "exchange/views.hpp"
 
 #include "exchange/collateral.hpp"
+#include "exchange/fees.hpp"
 #include "exchange/open_orders.hpp"
 #include "exchange/order_entry.hpp"
 #include "exchange/settings.hpp"
@@ -110,6 +111,7 @@ protocol::AccountView make_account_summary(const State& state, AccountIndex acco
       saturate_money(cross.maintenance),
       saturate_money(state.treasury.bad_debt > 0 ? 0 : compute_withdrawal_limit(state, account).amount),
       saturate_money(std::max<Wide>(cross.equity - cross.held - cross.initial, 0))};
+  view.rolling_volume = get_rolling_volume(state, account);
   for (const Position& position : owner.positions) {
     if (position.is_unused()) continue;
     Slack slack = position.is_isolated() ? Slack{position.isolated_margin} : cross_slack;

@@ -4,22 +4,29 @@ namespace tuvalo::execution {
 
 using namespace protocol;
 
-const AuthorizeKey* Account::find_trade_key(const PublicKey& trade_key, uint64_t time_ms) const {
-  const auto found = std::ranges::find(trade_keys, trade_key, &AuthorizeKey::key);
-  return found != trade_keys.end() && found->expiry_time_ms >= time_ms ? &*found : nullptr;
+const AuthorizedKey* Account::find_key(const PublicKey& public_key, uint64_t time_ms) const {
+  const auto found = std::ranges::find(authorized_keys, public_key, &AuthorizedKey::key);
+  return found != authorized_keys.end() && found->expiry_time_ms >= time_ms ? &*found : nullptr;
 }
 
-ActionResult Account::authorize_key(const AuthorizeKey& request, uint64_t time_ms) {
+std::vector<AuthorizedKey> Account::list_keys(uint64_t time_ms) const {
+  std::vector<AuthorizedKey> keys(authorized_keys.begin(), authorized_keys.end());
+  std::erase_if(keys, [&](const AuthorizedKey& entry) { return entry.expiry_time_ms < time_ms; });
+  return keys;
+}
+
+ActionResult Account::authorize_key(const AuthorizedKey& request, uint64_t time_ms) {
   if (request.expiry_time_ms <= time_ms) return tl::unexpected(ActionRefusal::invalid_key_expiry);
-  std::erase_if(trade_keys,
-                [&](const AuthorizeKey& entry) { return entry.key == request.key || entry.expiry_time_ms < time_ms; });
-  if (trade_keys.size() >= max_trade_key_count) return tl::unexpected(ActionRefusal::too_many_keys);
-  trade_keys.push_back(request);
+  std::erase_if(authorized_keys,
+                [&](const AuthorizedKey& entry) { return entry.key == request.key || entry.expiry_time_ms < time_ms; });
+  if (authorized_keys.size() >= max_trade_key_count) return tl::unexpected(ActionRefusal::too_many_keys);
+  authorized_keys.push_back({request});
   return {};
 }
 
-ActionResult Account::revoke_key(const PublicKey& trade_key) {
-  const size_t count = std::erase_if(trade_keys, [&](const AuthorizeKey& entry) { return entry.key == trade_key; });
+ActionResult Account::revoke_key(const PublicKey& public_key) {
+  const size_t count =
+      std::erase_if(authorized_keys, [&](const AuthorizedKey& entry) { return entry.key == public_key; });
   if (count == 0) return tl::unexpected(ActionRefusal::unknown_key);
   return {};
 }

@@ -16,6 +16,10 @@ using ActionResult = Result<void, protocol::Refusal>;
 // The smallest deposit that makes an account funded, and lets it register past the limit of unfunded accounts.
 inline constexpr protocol::Money min_first_deposit{protocol::micro_usd_per_usd};
 
+struct StoredKey : protocol::AuthorizedKey {
+  TUVALO_FIELDS(key, expiry_time_ms, since_format<4>, role)
+};
+
 struct alignas(64) Account {
   // Every order reads these, so they share a cache line.
   protocol::PublicKey key{};
@@ -29,17 +33,21 @@ struct alignas(64) Account {
   uint64_t note_count = 0;  // in `note_epoch`
   uint64_t fill_count = 0;  // since protocol::fill_number_version; AccountTable encodes it separately
   crypto::StealthPublicKeys stealth_keys;
-  std::vector<protocol::AuthorizeKey> trade_keys;
-  TUVALO_FIELDS(key, update_height, is_funded, note_epoch, note_count, stealth_keys, trade_keys)
+  std::vector<StoredKey> authorized_keys;
+  TUVALO_FIELDS(key, update_height, is_funded, note_epoch, note_count, stealth_keys, authorized_keys)
 
-  // Null unless `trade_key` is authorized at `time_ms`.
-  const protocol::AuthorizeKey* find_trade_key(const protocol::PublicKey& trade_key, uint64_t time_ms) const;
+  // Null unless `public_key` is authorized at `time_ms`, in either role.
+  const protocol::AuthorizedKey* find_key(const protocol::PublicKey& public_key, uint64_t time_ms) const;
+  std::vector<protocol::AuthorizedKey> list_keys(uint64_t time_ms) const;
+  // Whether `signer` may sign the account's actions. A read-only key is as a stranger's.
   bool is_authorized(const protocol::PublicKey& signer, uint64_t time_ms) const {
-    return FixedBytesEqual()(key, signer) || find_trade_key(signer, time_ms) != nullptr;
+    if (FixedBytesEqual()(key, signer)) return true;
+    const protocol::AuthorizedKey* entry = find_key(signer, time_ms);
+    return entry != nullptr && entry->role == protocol::KeyRole::trade;
   }
-  // Adds the key, or changes its expiry.
-  [[nodiscard]] ActionResult authorize_key(const protocol::AuthorizeKey& request, uint64_t time_ms);
-  [[nodiscard]] ActionResult revoke_key(const protocol::PublicKey& trade_key);
+  // Adds the key, or changes its expiry and role.
+  [[nodiscard]] ActionResult authorize_key(const protocol::AuthorizedKey& request, uint64_t time_ms);
+  [[nodiscard]] ActionResult revoke_key(const protocol::PublicKey& public_key);
 };
 
 // Indexed like the exchange's accounts: in order of registration.

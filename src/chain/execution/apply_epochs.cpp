@@ -72,6 +72,7 @@ void enact_proposals(StateData& state, PublicResult& result) {
         state.operators.staking.delay_releases(parameters->evidence_window_blocks - window_blocks);
       result.parameters = state.parameters = *parameters;
     }
+    if (const auto* venue = std::get_if<SetVenue>(&proposal)) state.operators.staking.venue = *venue;
     if (const auto* upgrade = std::get_if<UpgradeProtocol>(&proposal))
       state.operators.upgrades.approve_version(upgrade->version);
   }

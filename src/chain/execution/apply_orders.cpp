@@ -241,24 +241,46 @@ class OrderApplier final : public ActionExecutor {
     return std::visit(Overloaded{[&](const TradingAction& action) {
                                    return to_action_result(exchange_.apply(index, action, keeps_hashed_ids));
                                  },
-                                 [&](const AuthorizeKey& request) { return authorize_key(account, request); },
-                                 [&](const RevokeKey& request) { return revoke_key(account, request); },
-                                 [&](const Withdraw& request) { return withdraw(index, request); }},
+                                 [&](const AuthorizeKey& request) {
+                                   return authorize_key(account, {request.key, request.expiry_time_ms, KeyRole::trade});
+                                 },
+                                 [&](const AuthorizeReadKey& request) {
+                                   return authorize_key(account,
+                                                        {request.key, request.expiry_time_ms, KeyRole::read_only});
+                                 },
+                                 [&](const RevokeKey& request) { return revoke_key(account, request.key); },
+                                 [&](const RevokeKeyAndCancelOrders& request) -> ActionResult {
+                                   TUVALO_TRY(revoke_key(account, request.key));
+                                   return to_action_result(exchange_.apply(index, CancelAll{}));
+                                 },
+                                 [&](const Withdraw& request) { return withdraw(index, request); },
+                                 [&](const Transfer& request) { return transfer(index, request); }},
                       operation);
   }
 
-  ActionResult authorize_key(Account& account, const AuthorizeKey& request) {
-    const AuthorizeKey* existing = account.find_trade_key(request.key, state_.time_ms);
-    const bool is_shortened = existing != nullptr && request.expiry_time_ms < existing->expiry_time_ms;
+  ActionResult authorize_key(Account& account, const AuthorizedKey& request) {
+    const AuthorizedKey* existing = account.find_key(request.key, state_.time_ms);
+    const bool ends_logins =
+        existing != nullptr && (request.expiry_time_ms < existing->expiry_time_ms || request.role != existing->role);
     TUVALO_TRY(account.authorize_key(request, state_.time_ms));
-    // Sessions that logged in under the old expiry must log in again.
-    if (is_shortened) effects_.revoked_keys.push_back({account.id, request.key});
+    // Sessions that logged in under the old expiry or role must log in again.
+    if (ends_logins) effects_.revoked_keys.push_back({account.id, request.key});
     return {};
   }
 
-  ActionResult revoke_key(Account& account, const RevokeKey& request) {
-    TUVALO_TRY(account.revoke_key(request.key));
-    effects_.revoked_keys.push_back({account.id, request.key});
+  ActionResult revoke_key(Account& account, const PublicKey& key) {
+    TUVALO_TRY(account.revoke_key(key));
+    effects_.revoked_keys.push_back({account.id, key});
+    return {};
+  }
+
+  ActionResult transfer(AccountIndex index, const Transfer& request) {
+    if (request.amount < min_transfer) return tl::unexpected(ActionRefusal::below_min_transfer);
+    const std::optional<AccountIndex> recipient = state_.accounts.find_index(request.recipient);
+    if (recipient == index) return tl::unexpected(ActionRefusal::invalid_destination);
+    const Money fee = recipient && !state_.accounts[*recipient].is_funded ? activation_fee : Money(0);
+    TUVALO_TRY(to_action_result(exchange_.transfer(index, recipient, request.amount, fee)));
+    state_.accounts.mark_funded(*recipient);
     return {};
   }
 

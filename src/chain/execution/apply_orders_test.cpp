@@ -170,7 +170,7 @@ TEST_F(OrdersTest, RevocationTakesEffectAtItsPositionInTheBlock) {
 TEST_F(OrdersTest, TradeKeysAreLimited) {
   for (uint8_t i = 0; i < max_trade_key_count; ++i) chain.submit(alice, AuthorizeKey{{i}, UINT64_MAX});
   EXPECT_EQ(chain.run_order(chain.submit(alice, AuthorizeKey{{255}, UINT64_MAX})), "too_many_keys");
-  EXPECT_EQ(chain.state.get_trade_keys(alice.get_account_id())->size(), max_trade_key_count);
+  EXPECT_EQ(chain.state.get_account_summary(alice.get_account_id())->keys.size(), max_trade_key_count);
 }
 
 TEST_F(OrdersTest, ThePreviousKeyWorksUntilTheSnapshotThatFollowsAnEpochChange) {

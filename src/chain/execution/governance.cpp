@@ -42,12 +42,14 @@ bool are_rivals(const Proposal& first, const Proposal& second) {
     return are_rivals(ChangeMarket{parameters.name, list_values(parameters), parameters.tiers}, second);
   }
   if (first.index() != second.index() || first == second) return false;
+  if (std::holds_alternative<SetVenue>(first)) return true;
   if (const auto* change = std::get_if<ChangeParameters>(&first))
     return has_other_value(*change, std::get<ChangeParameters>(second));
   if (const auto* change = std::get_if<ChangeMarket>(&first)) {
     const auto& other = std::get<ChangeMarket>(second);
     return change->name == other.name &&
-           (has_other_value(*change, other) || (change->tiers && other.tiers && change->tiers != other.tiers));
+           (has_other_value(*change, other) || (change->tiers && other.tiers && change->tiers != other.tiers) ||
+            (change->fee_tiers && other.fee_tiers && change->fee_tiers != other.fee_tiers));
   }
   const auto* change = std::get_if<SetMarketState>(&first);
   if (change == nullptr || change->market != std::get<SetMarketState>(second).market) return false;

@@ -50,6 +50,7 @@ Result<> check_proposal(const Staking& staking, const exchange::Exchange& exchan
                    return make_error("settlement_price is {}, expected 0 for the state {}",
                                      change.settlement_price.value, get_name(change.state));
                  },
+                 [&](const SetVenue& venue) { return staking.check_venue(venue); },
                  [](const ChangeParameters&) { return Result<>(); },
                  [&](const ChangeMarket& change) {
                    return find_listed_market(exchange, change.name) ? Result<>() : check_market_capacity(exchange);
@@ -145,7 +146,8 @@ Result<bool> take_late_vote(OperatorState& state, ValidatorIndex voter, const Pr
       state.governance.remove_closure_votes(voter, change->market);
     }
   }
-  return !TUVALO_TRY(state.schedule.check_effect(schedule_proposal(proposal, context), context.parameters, exchange)) ||
+  return !TUVALO_TRY(state.schedule.check_effect(schedule_proposal(proposal, context), context.parameters,
+                                                 state.staking.venue, exchange)) ||
          proposal == Proposal(UpgradeProtocol{state.upgrades.get_approved_version()});
 }
 
@@ -246,7 +248,9 @@ void recount_votes(OperatorState& state, const exchange::Exchange& exchange, Sta
 
   const auto can_pass = [&](const OpenProposal& entry) {
     return has_quorum(context.committee, entry) && check_proposal(state.staking, exchange, entry.proposal, version) &&
-           state.schedule.check_effect(schedule_proposal(entry.proposal, context), context.parameters, exchange)
+           state.schedule
+               .check_effect(schedule_proposal(entry.proposal, context), context.parameters, state.staking.venue,
+                             exchange)
                .value_or(false);
   };
   for (;;) {

@@ -89,6 +89,7 @@ Result<MarketParameters> apply_change(const std::optional<MarketParameters>& lis
   }
   TUVALO_TRY(write_fields(fields, change.values));
   if (change.tiers) market.tiers = *change.tiers;
+  if (change.fee_tiers) market.fee_tiers = *change.fee_tiers;
   return market;
 }
 

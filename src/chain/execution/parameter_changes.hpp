@@ -5,7 +5,7 @@
 
 namespace tuvalo::execution {
 
-// Every key with its value. A market's name and tiers are not among them.
+// Every key with its value. A market's name, tiers and fee tiers are not among them.
 protocol::ParameterValues list_values(protocol::ChainParameters parameters);
 protocol::ParameterValues list_values(protocol::MarketParameters parameters);
 

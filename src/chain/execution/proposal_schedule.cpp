@@ -43,6 +43,7 @@ struct Projection {
 
 // Makes `older` leave the keys that `newer` names at the values of `newer`.
 void override_keys(Proposal& older, const Proposal& newer) {
+  if (std::holds_alternative<SetVenue>(older) && std::holds_alternative<SetVenue>(newer)) older = newer;
   if (const auto* change = std::get_if<ChangeParameters>(&newer)) {
     if (auto* parameters = std::get_if<ChainParameters>(&older)) {
       *parameters = apply_change(*parameters, *change).value_or(*parameters);
@@ -60,6 +61,7 @@ void override_keys(Proposal& older, const Proposal& newer) {
   auto& older_change = std::get<ChangeMarket>(older);
   for (const auto& [key, value] : change->values) older_change.values.erase(key);
   if (change->tiers) older_change.tiers.reset();
+  if (change->fee_tiers) older_change.fee_tiers.reset();
 }
 
 // Removes the entry at `index`, which overrides those that passed before it.
@@ -210,8 +212,15 @@ std::vector<Proposal> ProposalSchedule::take_due_proposals(Height height, const 
 }
 
 Result<bool> ProposalSchedule::check_effect(const ScheduledProposal& candidate, const ChainParameters& parameters,
-                                            const exchange::Exchange& exchange) const {
+                                            const SetVenue& venue, const exchange::Exchange& exchange) const {
   const Proposal& proposal = candidate.proposal;
+  if (const auto* proposed = std::get_if<SetVenue>(&proposal)) {
+    SetVenue last = venue;
+    for (const ScheduledProposal& entry : entries_) {
+      if (const auto* scheduled = std::get_if<SetVenue>(&entry.proposal)) last = *scheduled;
+    }
+    return *proposed != last;
+  }
   if (std::holds_alternative<AdmitValidator>(proposal) || std::holds_alternative<UpgradeProtocol>(proposal)) {
     return !contains_proposal(proposal);
   }

@@ -22,7 +22,7 @@ class ProposalSchedule {
   // Whether `candidate` asks for anything that is neither in force nor scheduled. Fails if, together with the scheduled
   // proposals, it gives invalid parameters at any height.
   [[nodiscard]] Result<bool> check_effect(const protocol::ScheduledProposal& candidate,
-                                          const protocol::ChainParameters& parameters,
+                                          const protocol::ChainParameters& parameters, const protocol::SetVenue& venue,
                                           const exchange::Exchange& exchange) const;
   // What a vote with the file of `proposal` named in version 2, if that differs.
   std::optional<protocol::Proposal> find_version_2_proposal(const protocol::Proposal& proposal,

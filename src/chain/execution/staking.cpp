@@ -10,6 +10,8 @@ namespace {
 
 using Wide = unsigned __int128;
 
+constexpr uint16_t max_fee_share_bps = 10'000;
+
 void report(StakingContext& context, StakingEventKind kind, const PublicKey& key, const Operator& entry,
             Stake amount = {}) {
   context.result.staking_events.push_back({kind, crypto::derive_account_id(key), entry.index, amount});
@@ -309,6 +311,17 @@ std::vector<ValidatorInfo> Staking::select_next_validators(const StakingContext&
   return select_validators(input);
 }
 
+Result<> Staking::check_venue(const SetVenue& proposed) const {
+  if (proposed == SetVenue()) return {};
+  if (proposed.fee_share_bps == 0 || proposed.fee_share_bps > max_fee_share_bps) {
+    return make_error("fee_share_bps is {}, expected 1 to {}, or 0 without an operator key", proposed.fee_share_bps,
+                      max_fee_share_bps);
+  }
+  // A mistyped key would receive fees that nobody can withdraw.
+  if (find_operator(proposed.operator_key) != nullptr) return {};
+  return make_error("the venue's operator {} is unknown; deposit to its balance first", to_hex(proposed.operator_key));
+}
+
 Stake Staking::pay_fees(Stake fees, uint64_t block_count, StakingContext& context) {
   const auto get_weight = [&](const ValidatorInfo& member) -> Wide {
     if (is_slashed(member.index)) return 0;
@@ -318,14 +331,18 @@ Stake Staking::pay_fees(Stake fees, uint64_t block_count, StakingContext& contex
   for (const ValidatorInfo& member : context.committee.get_validators()) total_weight += get_weight(member);
   if (total_weight == 0) return {};
   Stake paid;
-  for (const ValidatorInfo& member : context.committee.get_validators()) {
-    const Stake share(static_cast<uint64_t>(fees.value * get_weight(member) / total_weight));
-    if (share.value == 0) continue;
-    Operator& entry = get_validator(member.index);
+  const auto pay_operator = [&](const PublicKey& key, Wide amount) {
+    if (amount == 0) return;
+    const Stake share(static_cast<uint64_t>(amount));
+    Operator& entry = get_operator(key);
     entry.balance += share;
     paid += share;
-    report(context, StakingEventKind::fees_paid, entry.key, entry, share);
-  }
+    report(context, StakingEventKind::fees_paid, key, entry, share);
+  };
+  const Wide venue_fees = Wide{fees.value} * venue.fee_share_bps / max_fee_share_bps;
+  pay_operator(venue.operator_key, venue_fees);
+  for (const ValidatorInfo& member : context.committee.get_validators())
+    pay_operator(get_validator(member.index).key, (fees.value - venue_fees) * get_weight(member) / total_weight);
   totals_.fees_paid += paid;
   return paid;
 }

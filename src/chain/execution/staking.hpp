@@ -61,8 +61,9 @@ class Staking {
   void jail_absent_validators(StakingContext& context);
   std::vector<protocol::ValidatorInfo> select_next_validators(const StakingContext& context) const;
 
-  // Shares `fees` among the context's committee by stake and presence in its `block_count` blocks. Returns the amount
-  // paid, which rounding may leave short of `fees`.
+  [[nodiscard]] Result<> check_venue(const protocol::SetVenue& proposed) const;
+  // Pays the venue its share of `fees`, and shares the rest among the context's committee by stake and presence in its
+  // `block_count` blocks. Returns the amount paid, which rounding may leave short of `fees`.
   protocol::Stake pay_fees(protocol::Stake fees, uint64_t block_count, StakingContext& context);
   // Lengthens every unbonding period that has started.
   void delay_releases(uint64_t block_count);
@@ -71,7 +72,9 @@ class Staking {
   void start_epoch(const protocol::Committee& previous, const BridgeLedger& bridge, StakingContext& context);
   BridgeSet make_bridge_set(std::span<const protocol::ValidatorInfo> validators) const;
 
-  TUVALO_FIELDS(operators_, operator_ids_, totals_)
+  TUVALO_FIELDS(operators_, operator_ids_, totals_, since_format<4>, venue)
+
+  protocol::SetVenue venue;  // It has passed check_venue().
 
  private:
   Operator& get_operator(const protocol::PublicKey& key) { return operators_.at(crypto::derive_account_id(key)); }

@@ -62,7 +62,8 @@ struct StakingView {
   std::vector<protocol::ScheduledProposal> scheduled_proposals;
   StakingTotals totals;
   Upgrades upgrades;
-  TUVALO_FIELDS(height, epoch, parameters, operators, open_proposals, scheduled_proposals, totals, upgrades)
+  protocol::SetVenue venue;
+  TUVALO_FIELDS(height, epoch, parameters, operators, open_proposals, scheduled_proposals, totals, upgrades, venue)
 
   // In this epoch; null for a non-member.
   const protocol::ValidatorInfo* find_member(const Operator& entry) const {

@@ -115,7 +115,7 @@ std::optional<PendingEpoch> State::get_pending_epoch() const {
 std::optional<AccountView> State::get_account_summary(const AccountId& account) const {
   if (is_frozen()) return copy_and_migrate().get_account_summary(account);
   const auto index = std::get<StateData>(data_->value).accounts.find_index(account);
-  return index ? std::optional(get_exchange().get_account_summary(*index)) : std::nullopt;
+  return index ? std::optional(make_account_summary(std::get<StateData>(data_->value), *index)) : std::nullopt;
 }
 
 std::vector<std::pair<ClientOrderId, ClientOrderId>> State::list_used_id_runs(const AccountId& account) const {
@@ -128,30 +128,20 @@ std::vector<std::pair<ClientOrderId, ClientOrderId>> State::list_used_id_runs(co
 std::optional<AccountView> State::get_account_view(const AccountId& account) const {
   if (is_frozen()) return copy_and_migrate().get_account_view(account);
   const auto index = std::get<StateData>(data_->value).accounts.find_index(account);
-  return index ? std::optional(get_exchange().get_account_view(*index)) : std::nullopt;
+  return index ? std::optional(make_account_view(std::get<StateData>(data_->value), *index)) : std::nullopt;
 }
 
-std::optional<std::vector<AuthorizeKey>> State::get_trade_keys(const AccountId& account) const {
-  return std::visit(
-      [&](const auto& data) -> std::optional<std::vector<AuthorizeKey>> {
-        const auto* entry = data.accounts.find_account(account);
-        if (entry == nullptr) return std::nullopt;
-        std::vector<AuthorizeKey> keys = entry->trade_keys;
-        std::erase_if(keys, [&](const AuthorizeKey& key) { return key.expiry_time_ms < data.time_ms; });
-        return keys;
-      },
-      data_->value);
-}
-
-std::optional<uint64_t> State::get_key_expiry_ms(const AccountId& account, const PublicKey& key) const {
-  return std::visit(
-      [&](const auto& data) -> std::optional<uint64_t> {
-        if (crypto::derive_account_id(key) == account) return UINT64_MAX;
-        const auto* entry = data.accounts.find_account(account);
-        const AuthorizeKey* trade_key = entry != nullptr ? entry->find_trade_key(key, data.time_ms) : nullptr;
-        return trade_key != nullptr ? std::optional(trade_key->expiry_time_ms) : std::nullopt;
-      },
-      data_->value);
+std::optional<AuthorizedKey> State::find_authorized_key(const AccountId& account, const PublicKey& key) const {
+  if (crypto::derive_account_id(key) == account) return AuthorizedKey{key, UINT64_MAX};
+  if (const auto* data = std::get_if<StateData>(&data_->value)) {
+    const Account* entry = data->accounts.find_account(account);
+    const AuthorizedKey* found = entry != nullptr ? entry->find_key(key, data->time_ms) : nullptr;
+    return found != nullptr ? std::optional(*found) : std::nullopt;
+  }
+  const auto& data = std::get<frozen::StateData>(data_->value);
+  const frozen::Account* entry = data.accounts.find_account(account);
+  const AuthorizeKey* found = entry != nullptr ? entry->find_trade_key(key, data.time_ms) : nullptr;
+  return found != nullptr ? std::optional(AuthorizedKey{key, found->expiry_time_ms}) : std::nullopt;
 }
 
 bool State::may_have_deposited(const AccountId& account, Money amount) const {
@@ -218,11 +208,13 @@ const ChainParameters& State::get_parameters() const {
 
 // The frozen state has types of its own with the same encoding.
 StakingView State::get_staking_view() const {
-  const auto encode_view = [](const auto& data) {
+  const auto* live_data = std::get_if<StateData>(&data_->value);
+  const SetVenue venue = live_data != nullptr ? live_data->operators.staking.venue : SetVenue();
+  const auto encode_view = [&](const auto& data) {
     const auto& operators = data.operators;
     return encode(data.cursor.height, data.committee->get_info(), data.parameters, operators.staking.get_operators(),
                   operators.governance.get_open_proposals(), operators.schedule.get_entries(),
-                  operators.staking.get_totals(), operators.upgrades);
+                  operators.staking.get_totals(), operators.upgrades, venue);
   };
   return decode<StakingView>(std::visit(encode_view, data_->value)).value();
 }

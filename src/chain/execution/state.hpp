@@ -50,12 +50,12 @@ class State {
   std::optional<protocol::AccountView> get_account_summary(const protocol::AccountId& account) const;
   std::vector<std::pair<protocol::ClientOrderId, protocol::ClientOrderId>> list_used_id_runs(
       const protocol::AccountId& account) const;
-  std::optional<std::vector<protocol::AuthorizeKey>> get_trade_keys(const protocol::AccountId& account) const;
-  // The block time until which `key` may trade for and read `account`, if it may now. It is UINT64_MAX for the
-  // account's own key, even before the account registers.
-  std::optional<uint64_t> get_key_expiry_ms(const protocol::AccountId& account, const protocol::PublicKey& key) const;
+  // The role in which `key` may use `account` now, and until when. The account's own key may trade for ever, even
+  // before the account registers.
+  std::optional<protocol::AuthorizedKey> find_authorized_key(const protocol::AccountId& account,
+                                                             const protocol::PublicKey& key) const;
   bool is_key_authorized(const protocol::AccountId& account, const protocol::PublicKey& key) const {
-    return get_key_expiry_ms(account, key).has_value();
+    return find_authorized_key(account, key).has_value();
   }
   // Zero for an unregistered account.
   protocol::Height get_latest_update_height(const protocol::AccountId& account) const;

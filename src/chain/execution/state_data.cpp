@@ -82,6 +82,18 @@ Result<> check_record(const StateData& state, const SignedRecord& record) {
   return {};
 }
 
+AccountView make_account_summary(const StateData& state, exchange::AccountIndex index) {
+  AccountView view = state.exchange.get_account_summary(index);
+  view.keys = state.accounts[index].list_keys(state.time_ms);
+  return view;
+}
+
+AccountView make_account_view(const StateData& state, exchange::AccountIndex index) {
+  AccountView view = state.exchange.get_account_view(index);
+  view.keys = state.accounts[index].list_keys(state.time_ms);
+  return view;
+}
+
 void encode_state(Encoder& encoder, const StateData& state) {
   encoder.write(state_format, state.committee->get_info(), state);
   state.accounts.encode_fill_counts(encoder);
@@ -100,6 +112,7 @@ void decode_state(Decoder& decoder, StateData& state) {
   state.committee = std::move(*committee);
   if (!validate_parameters(state.parameters) || state.snapshot_blocks == 0) decoder.fail("a parameter is invalid");
   if (!state.operators.staking.is_conserved()) decoder.fail("stake is not conserved");
+  if (!state.operators.staking.check_venue(state.operators.staking.venue)) decoder.fail("the venue is invalid");
   if (state.accounts.get_count() != state.exchange.get_account_count()) decoder.fail("the account counts differ");
   if (state.streams.get_account_count() > state.accounts.get_count()) decoder.fail("a stream has no account");
 }

@@ -53,6 +53,10 @@ void encode_state(Encoder& encoder, const StateData& state);
 // Reads what follows the number of the format, which must be the decoder's format version.
 void decode_state(Decoder& decoder, StateData& state);
 
+// The exchange's views of the account, with its keys.
+protocol::AccountView make_account_summary(const StateData& state, exchange::AccountIndex index);
+protocol::AccountView make_account_view(const StateData& state, exchange::AccountIndex index);
+
 // The validator set that waits for its key.
 inline std::optional<protocol::PendingEpoch> find_pending_epoch(const StateData& state) { return state.pending_epoch; }
 

@@ -63,8 +63,7 @@ Bytes make_entries(const StateData& state, const crypto::EpochSecret& secret, co
     const AccountIndex index = indexes[i];
     const Account& account = state.accounts[index];
     const bool has_open_orders = state.exchange.get_open_order_count(index) <= max_heartbeat_order_count;
-    Encoder(buffer).write(has_open_orders ? state.exchange.get_account_view(index)
-                                          : state.exchange.get_account_summary(index));
+    Encoder(buffer).write(has_open_orders ? make_account_view(state, index) : make_account_summary(state, index));
     // With a purpose of up to 5 letters, the function hashes one SHA-256 block.
     const Hash salt = secret.compute_prf("salt", state.cursor.height.value, index);
     const Heartbeat heartbeat{account.id, crypto::truncate_bytes<sizeof(Heartbeat::salt)>(salt), account.update_height,

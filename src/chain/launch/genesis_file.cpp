@@ -95,6 +95,12 @@ void bind_margin_tier(TomlSchema& schema, protocol::MarginTier& tier) {
   schema.require("maintenance_margin_bps", tier.maintenance_margin_bps);
 }
 
+void bind_fee_tier(TomlSchema& schema, protocol::FeeTier& tier) {
+  schema.require("min_volume_micro_usd", tier.min_volume);
+  schema.require("maker_fee_ppm", tier.maker_fee_ppm);
+  schema.require("taker_fee_ppm", tier.taker_fee_ppm);
+}
+
 void bind_market(TomlSchema& schema, protocol::MarketParameters& market) {
   schema.require("name", market.name);
   schema.require("tick_mantissa", market.tick.mantissa);
@@ -113,6 +119,7 @@ void bind_market(TomlSchema& schema, protocol::MarketParameters& market) {
   schema.bind("insurance_budget_micro_usd", market.insurance_budget);
   schema.bind("max_open_interest_micro_usd", market.max_open_interest);
   schema.bind_tables("tiers", market.tiers, bind_margin_tier);
+  schema.bind_tables("fee_tiers", market.fee_tiers, bind_fee_tier);
 }
 
 void bind_chain_parameters(TomlSchema& schema, protocol::ChainParameters& parameters) {

@@ -53,6 +53,7 @@ std::string format_genesis(protocol::Genesis genesis);
 
 // For files of governance proposals, which use the same keys.
 void bind_margin_tier(TomlSchema& schema, protocol::MarginTier& tier);
+void bind_fee_tier(TomlSchema& schema, protocol::FeeTier& tier);
 void bind_market(TomlSchema& schema, protocol::MarketParameters& market);
 void bind_chain_parameters(TomlSchema& schema, protocol::ChainParameters& parameters);
 

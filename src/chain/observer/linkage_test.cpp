@@ -334,6 +334,36 @@ TEST_F(LinkageTest, PaddingHidesWhetherOrdersFilledFromThePublicAndFromAThirdTra
   expect_protection_works(published, unpadded);
 }
 
+// A transfer has one slot, as a cancel has, and its two outputs replace dummies.
+TEST_F(LinkageTest, PublishedBytesHideATransferAndWhetherItGoesToASubAccount) {
+  const crypto::TraderKeys sub_account = traders[0].derive_sub_account(1);
+  ASSERT_EQ(chain.run_order(chain.submit_registration(sub_account)), "ok");
+  std::map<std::string, std::pair<Samples, Samples>> questions;
+  for (int block = 0; block < 1200; ++block) {
+    const bool is_transfer = random() % 2 == 0;
+    const bool is_to_sub_account = random() % 2 == 0;
+    const Transfer transfer{to_usd(1 + random() % 10'000),
+                            (is_to_sub_account ? sub_account : traders[1]).get_account_id()};
+    const AccountOperation operation = is_transfer ? AccountOperation(transfer) : CancelOrder{random(), 0};
+    const OrderId id = chain.submit(traders[0], operation);
+    const ResultHeader header = chain.run_block().header;
+    ASSERT_EQ(chain.get_outcomes(id) == "ok", is_transfer);
+    const Bytes published = encode(header, chain.blocks.back().batches[0].batch->body.orders.entries.entries[0]);
+    const auto add_sample = [&](const std::string& question, bool label) {
+      questions[question].first.push_back(
+          {describe_item(Bytes(published.end() - max_item_size, published.end()), 0), label});
+      questions[question].second.push_back({describe_item(encode(operation), 0), label});
+    };
+    add_sample("is a transfer", is_transfer);
+    if (is_transfer) add_sample("goes to a sub-account", is_to_sub_account);
+    ASSERT_EQ(header.order_count, 1);
+  }
+  for (const auto& [question, samples] : questions) {
+    SCOPED_TRACE(question);
+    expect_protection_works(samples.first, samples.second);
+  }
+}
+
 // The guesser knows every field but the salt, and has seen the salts of all other updates.
 TEST_F(LinkageTest, GuessingTheContentsOpensNoCommitmentOrLeaf) {
   const Action action{chain.get_expiry(), AccountAction{traders[0].get_account_id(), CancelOrder{1, 0}}};
@@ -365,7 +395,7 @@ TEST_F(LinkageTest, AViewerKeySignsNothingThatTheChainAccepts) {
   for (const AccountOperation& operation : std::initializer_list<AccountOperation>{
            PlaceOrder{1, 0, Side::buy, test_price, Size(1)}, CancelAll{},
            Withdraw{to_usd(1), make_external_address({1})}, AuthorizeKey{viewer.get_public_key(), chain.time_ms + 1000},
-           RevokeKey{}}) {
+           RevokeKey{}, Transfer{to_usd(1), traders[1].get_account_id()}}) {
     const Action action{chain.get_expiry(), AccountAction{traders[0].get_account_id(), operation}};
     EXPECT_EQ(chain.run_order(chain.submit(chain.sign(viewer, action))), "unauthorized_key");
     EXPECT_EQ(chain.find_update(traders[0].get_account_id()), nullptr);

@@ -11,7 +11,7 @@ namespace tuvalo::protocol {
 TUVALO_NAMED_ENUM(ActionRefusal, expired, malformed_action, not_registered, unauthorized_key, trade_only_key,
                   already_registered, invalid_possession_proof, deposit_required, too_many_keys, unknown_key,
                   invalid_key_expiry, below_min_withdrawal, withdrawal_queue_full, skipped, predecessor_failed,
-                  too_many_streams, invalid_destination, bundle_failed, invalid_atomic_bundle)
+                  too_many_streams, invalid_destination, bundle_failed, invalid_atomic_bundle, below_min_transfer)
 
 using Refusal = std::variant<TradingRefusal, ActionRefusal>;
 std::string_view get_name(const Refusal& refusal);

@@ -12,8 +12,12 @@ using crypto::AccountId;
 // An address on the chain that holds the collateral, padded on the left with zeros.
 using ExternalAddress = FixedBytes<32>;
 
-inline constexpr size_t max_trade_key_count = 16;
+inline constexpr size_t max_trade_key_count = 16;  // Read-only keys count too.
 inline constexpr Money min_withdrawal{micro_usd_per_usd};
+inline constexpr Money min_transfer{micro_usd_per_usd};
+// An account that a transfer funds for the first time pays it. Otherwise one USD could fund any number of accounts.
+inline constexpr Money activation_fee{micro_usd_per_usd};
+static_assert(activation_fee.value <= min_transfer.value);
 
 // Creates the account crypto::derive_account_id(signer). The proof is made against the current epoch's public keys.
 struct Register {
@@ -44,8 +48,37 @@ struct Withdraw {
   bool operator==(const Withdraw&) const = default;
 };
 
+// Moves collateral to another registered account, within the limits of a withdrawal.
+struct Transfer {
+  Money amount;
+  AccountId recipient{};
+  TUVALO_FIELDS(amount, recipient)
+  bool operator==(const Transfer&) const = default;
+};
+
+// Lets `key` read the account, and sign nothing, until block time passes `expiry_time_ms`.
+struct AuthorizeReadKey {
+  PublicKey key{};
+  uint64_t expiry_time_ms = 0;
+  TUVALO_FIELDS(key, expiry_time_ms)
+  bool operator==(const AuthorizeReadKey&) const = default;
+};
+
+// Revokes `key` and cancels all of the account's orders, since the key could have modified any of them.
+struct RevokeKeyAndCancelOrders {
+  PublicKey key{};
+  TUVALO_FIELDS(key)
+  bool operator==(const RevokeKeyAndCancelOrders&) const = default;
+};
+
 // Only the account key may sign anything but a TradingAction.
-using AccountOperation = std::variant<TradingAction, AuthorizeKey, RevokeKey, Withdraw>;
+using AccountOperation = std::variant<TradingAction, AuthorizeKey, RevokeKey, Withdraw, Transfer, AuthorizeReadKey,
+                                      RevokeKeyAndCancelOrders>;
+
+// Alone in its bundle, it has an allowance of its own at admission.
+inline bool is_revocation(const AccountOperation& operation) {
+  return std::holds_alternative<RevokeKey>(operation) || std::holds_alternative<RevokeKeyAndCancelOrders>(operation);
+}
 
 // An action after a gap in its stream executes at most this many blocks after the one that carries it.
 inline constexpr uint64_t max_stream_wait_blocks = 3;

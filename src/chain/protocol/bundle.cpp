@@ -10,9 +10,9 @@ using crypto::ActionSlot;
 constexpr size_t group_size = 8;
 constexpr size_t max_group_count = 16;
 constexpr uint8_t requires_predecessor_flag = 0x80;
-// An action's encoding is that of a variant with the alternatives of AccountOperation, and Register at this index.
+// An action's encoding is that of a variant with the alternatives of AccountOperation, and Register inserted at this
+// index.
 constexpr uint8_t registration_index = 4;
-static_assert(std::variant_size_v<AccountOperation> == registration_index);
 
 using ActionEncoding = FixedBytes<max_group_count * group_size>;
 
@@ -28,6 +28,7 @@ void append_action(const Action& action, std::vector<ActionSlot>& slots) {
   Bytes& encoding = scratch.bytes;
   if (body != nullptr) {
     Encoder(encoding).write(body->operation);
+    if (encoding[0] >= registration_index) ++encoding[0];
   } else {
     Encoder(encoding).write(registration_index, std::get<Register>(action.body));
   }
@@ -72,13 +73,14 @@ size_t unpack_action(ByteView input, ActionEncoding& encoding) {
 }
 
 // Flattening turns the decoder's copies into loads of fixed size.
-[[gnu::flatten]] bool decode_body(const ActionEncoding& encoding, ActionBody& body) {
+[[gnu::flatten]] bool decode_body(ActionEncoding& encoding, ActionBody& body) {
   static constexpr ActionEncoding zeros{};
   Decoder decoder(encoding);
   if (encoding[0] == registration_index) {
     decoder.read<uint8_t>();
     decoder.read(body.emplace<Register>());
   } else {
+    if (encoding[0] > registration_index) --encoding[0];
     decoder.read(std::get<AccountAction>(body).operation);
   }
   const ByteView padding = decoder.get_remaining();

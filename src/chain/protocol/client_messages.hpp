@@ -238,7 +238,7 @@ struct OpenRound {
 
 // Why a validator did not admit an order. A faulty one can still submit it, so a refusal is provisional until expiry.
 TUVALO_NAMED_ENUM(AdmissionRefusal, overloaded, stalled, connection_quota, account_quota, not_logged_in,
-                  malformed_action, expired, expiry_too_far)
+                  malformed_action, expired, expiry_too_far, read_only_key)
 
 struct RefusedOrder {
   OrderId order_id{};  // The first of a bundle, which is refused whole.

@@ -32,8 +32,6 @@ Result<> validate_validator(const GenesisValidator& validator) {
   return check_range("stake", validator.stake, Stake(1), max_bond);
 }
 
-constexpr ProtocolVersion first_version_with_open_interest_cap = 4;
-
 Result<> validate_fields(const Genesis& genesis) {
   TUVALO_TRY(check_text("name", genesis.name, 1, max_name_bytes));
   TUVALO_TRY(
@@ -49,9 +47,9 @@ Result<> validate_fields(const Genesis& genesis) {
   TUVALO_TRY(check_range("insurance_fund", genesis.insurance_fund, Money(0), Money(max_bond.value)));
   TUVALO_TRY(check_range("the market count", genesis.markets.size(), 0, max_market_count));
   for (const MarketParameters& market : genesis.markets) {
-    if (market.max_open_interest != Money(0) && genesis.protocol_version < first_version_with_open_interest_cap) {
-      return make_error("max_open_interest of market {} needs protocol_version {} or later", market.name,
-                        first_version_with_open_interest_cap);
+    if (market.needs_version_4() && genesis.protocol_version < 4) {
+      return make_error("{} of market {} needs protocol_version 4 or later",
+                        market.fee_tiers.empty() ? "max_open_interest" : "fee_tiers", market.name);
     }
   }
   std::set<PublicKey> operator_keys;

@@ -29,6 +29,7 @@ void visit_fields(auto& note, auto visit) {
     visit(note.market, note.fill_type, note.side, note.price, note.size, note.fee, note.completes_order);
   if (note.kind == NoteKind::funding) visit(note.market);
   if (note.kind == NoteKind::withdrawal) visit(note.withdrawal_id, note.destination);
+  if (note.kind == NoteKind::transfer) visit(note.fee);
 }
 
 Note make_fill_note(const FillEvent& fill, ProtocolVersion version) {
@@ -63,6 +64,9 @@ std::optional<Note> make_note(const TradingEvent& event, ProtocolVersion version
                                },
                                [](const WriteOffEvent& change) -> MaybeNote {
                                  return Note{.kind = NoteKind::write_off, .amount = change.amount};
+                               },
+                               [](const TransferEvent& change) -> MaybeNote {
+                                 return Note{.kind = NoteKind::transfer, .fee = change.fee, .amount = change.amount};
                                },
                                [](const auto& other) -> MaybeNote {
                                  static_assert(!requires { other.amount; }, "every event that settles needs a note");

@@ -8,7 +8,7 @@
 
 namespace tuvalo::protocol {
 
-TUVALO_NAMED_ENUM(NoteKind, fill, funding, deposit, withdrawal, write_off)
+TUVALO_NAMED_ENUM(NoteKind, fill, funding, deposit, withdrawal, write_off, transfer)
 
 struct Note {
   NoteKind kind = NoteKind::fill;
@@ -19,7 +19,7 @@ struct Note {
   Side side = Side::buy;
   Price price;
   Size size;
-  Money fee;
+  Money fee;  // of a transfer too
 
   // Of a withdrawal, whose authorization is {withdrawal_id, -amount, destination}.
   WithdrawalId withdrawal_id{};

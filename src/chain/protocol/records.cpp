@@ -3,6 +3,8 @@
 namespace tuvalo::protocol {
 namespace {
 
+constexpr uint8_t fee_tiers_marker = 2;
+
 constexpr uint8_t continuation_bit = 0x80;
 
 void write_varint(Encoder& encoder, uint64_t value) {
@@ -83,6 +85,22 @@ ProvenDescriptor make_proven_descriptor(const std::string& chain_name, const Val
                                         const PublicKey& operator_key, const crypto::SigningKey& consensus_key) {
   return {{descriptor},
           {chain_name, consensus_key.sign(compute_possession_hash(chain_name, {descriptor, operator_key}))}};
+}
+
+void ChangeMarket::encode_to(Encoder& encoder) const {
+  encoder.write(name, values);
+  if (fee_tiers) encoder.write(fee_tiers_marker, *fee_tiers);
+  encoder.write(tiers);
+}
+
+void ChangeMarket::decode_from(Decoder& decoder) {
+  decoder.read(name, values);
+  fee_tiers.reset();
+  if (!decoder.get_remaining().empty() && decoder.get_remaining().front() == fee_tiers_marker) {
+    decoder.read<uint8_t>();
+    decoder.read(fee_tiers.emplace());
+  }
+  decoder.read(tiers);
 }
 
 Bytes sign_record(const ChainId& chain_id, const Record& record, const crypto::SigningKey& key) {

@@ -119,8 +119,13 @@ struct ChangeMarket {
   std::string name;
   ParameterValues values;
   std::optional<std::vector<MarginTier>> tiers;
-  TUVALO_FIELDS(name, values, tiers)
+  std::optional<std::vector<FeeTier>> fee_tiers{};
+  TUVALO_FIELDS(name, values, tiers, fee_tiers)
   bool operator==(const ChangeMarket&) const = default;
+
+  // Present `fee_tiers` are the byte 2 and their list before `tiers`. Absent ones have no byte, as in version 3.
+  void encode_to(Encoder& encoder) const;
+  void decode_from(Decoder& decoder);
 };
 
 // Sets the named keys of the ChainParameters.
@@ -130,9 +135,18 @@ struct ChangeParameters {
   bool operator==(const ChangeParameters&) const = default;
 };
 
+// Pays `fee_share_bps` of each payout of fees to the balance of this operator, before the validators share the rest. It
+// need not run a validator. Both fields are zero for no venue. From version 4.
+struct SetVenue {
+  PublicKey operator_key{};
+  uint16_t fee_share_bps = 0;
+  TUVALO_FIELDS(operator_key, fee_share_bps)
+  bool operator==(const SetVenue&) const = default;
+};
+
 // From version 3, votes name ChangeMarket and ChangeParameters instead of SetMarket and ChainParameters.
 using Proposal = std::variant<AdmitValidator, SetMarket, ChainParameters, UpgradeProtocol, SetMarketState, ChangeMarket,
-                              ChangeParameters>;
+                              ChangeParameters, SetVenue>;
 // Version 1 has only this many of the alternatives.
 inline constexpr size_t version_1_proposal_kind_count = 3;
 

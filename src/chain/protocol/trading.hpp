@@ -3,6 +3,7 @@
 // so get_cash_change() over an account's events sums to its balance. docs/trading-rules.md has the rules.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <optional>
@@ -42,6 +43,18 @@ struct MarginTier {
   bool operator==(const MarginTier&) const = default;
 };
 
+// An account's rolling volume covers the current UTC day and the days before it, this many in all.
+inline constexpr uint64_t rolling_volume_day_count = 14;
+
+// The fee rates of accounts whose rolling volume is at least `min_volume`.
+struct FeeTier {
+  Money min_volume;
+  int32_t maker_fee_ppm = 0;  // Negative for a rebate.
+  uint32_t taker_fee_ppm = 0;
+  TUVALO_FIELDS(min_volume, maker_fee_ppm, taker_fee_ppm)
+  bool operator==(const FeeTier&) const = default;
+};
+
 struct MarketParameters {
   std::string name;              // Such as BTCUSDC.
   Decimal tick{1, 1};            // USD per tick.
@@ -57,15 +70,26 @@ struct MarketParameters {
   uint32_t max_funding_rate_ppm = 40'000;  // Per hour. Zero turns funding off.
   Money liquidation_slice_notional{100'000 * micro_usd_per_usd};
   Money insurance_budget{1'000'000 * micro_usd_per_usd};  // The most that this market may draw from the fund, net.
-  Money max_open_interest{};  // The most that a fill may raise the notional of all longs to. Zero for no cap.
+  Money max_open_interest{};         // The most that a fill may raise the notional of all longs to. Zero for no cap.
+  std::vector<FeeTier> fee_tiers{};  // Ascending. Only the trades of a market that has some count as rolling volume.
   TUVALO_FIELDS(name, tick, lot, tick_lot_value, tiers, min_notional, maker_fee_ppm, taker_fee_ppm, price_band_bps,
                 oracle_max_age_ms, impact_notional, max_funding_rate_ppm, liquidation_slice_notional, insurance_budget)
   bool operator==(const MarketParameters&) const = default;
 
-  // A `max_open_interest` other than zero precedes the fields above, after four bytes that are no length of `name`. So
-  // a market without a cap has the same encoding in every protocol version.
+  // A `max_open_interest` other than zero and non-empty `fee_tiers` precede the fields above, each after four bytes
+  // that are no length of `name`. So a market with neither has the same encoding in every protocol version.
   void encode_to(Encoder& encoder) const;
   void decode_from(Decoder& decoder);
+
+  bool needs_version_4() const { return max_open_interest != Money(0) || !fee_tiers.empty(); }
+  size_t count_reached_fee_tiers(Money rolling_volume) const {
+    return std::ranges::upper_bound(fee_tiers, rolling_volume, {}, &FeeTier::min_volume) - fee_tiers.begin();
+  }
+  // The highest tier that `rolling_volume` reaches, or else the market's own rates.
+  FeeTier get_fee_rates(Money rolling_volume) const {
+    const size_t count = count_reached_fee_tiers(rolling_volume);
+    return count > 0 ? fee_tiers[count - 1] : FeeTier{Money(0), static_cast<int32_t>(maker_fee_ppm), taker_fee_ppm};
+  }
 };
 
 // Defines an enum together with the get_last_value() that the codec needs and a get_name() that returns the
@@ -109,7 +133,8 @@ TUVALO_NAMED_ENUM(TradingRefusal, unknown_account, unknown_market, unknown_order
                   insufficient_margin, reduce_only_would_increase, post_only_would_cross, fill_or_kill_unfilled,
                   would_trigger_immediately, too_many_orders, position_or_orders_open, no_isolated_position,
                   withdrawals_gated, market_paused, market_delisted, market_settled, insufficient_collateral,
-                  dead_man_switch_fired, work_limit, client_order_id_too_old, liquidation_pending)
+                  dead_man_switch_fired, work_limit, client_order_id_too_old, liquidation_pending, transfer_on_hold,
+                  unknown_recipient)
 
 // Why an accepted order ended before it was filled.
 TUVALO_NAMED_ENUM(CancelReason, requested, cancel_all, dead_man_switch, immediate_or_cancel, self_trade, reduce_only,
@@ -275,7 +300,7 @@ struct FillEvent {
   Size size;
   Size remaining_size;  // Of the order.
   Money realized_pnl;
-  Money fee;             // The trading or liquidation fee. Negative when the insurance fund paid toward a liquidation.
+  Money fee;             // The trading or liquidation fee. Negative for a maker's rebate or a payment of the fund.
   Money amount;          // realized_pnl - fee.
   Size position_size;    // After the fill.
   Money entry_notional;  // After the fill: what the position cost, never negative.
@@ -329,9 +354,17 @@ struct MarginSettingsEvent {
   bool operator==(const MarginSettingsEvent&) const = default;
 };
 
-using TradingEvent =
-    std::variant<OrderAcceptedEvent, OrderModifiedEvent, OrderCancelledEvent, OrderTriggeredEvent, FillEvent,
-                 LiquidationEvent, FundingEvent, DepositEvent, WithdrawalEvent, WriteOffEvent, MarginSettingsEvent>;
+// One side of a transfer between two accounts. It does not name the other.
+struct TransferEvent {
+  Money amount;  // Negative for the sender. For the recipient it is net of `fee`.
+  Money fee{};   // The activation fee, which the recipient pays out of the first money that it ever gets.
+  TUVALO_FIELDS(amount, fee)
+  bool operator==(const TransferEvent&) const = default;
+};
+
+using TradingEvent = std::variant<OrderAcceptedEvent, OrderModifiedEvent, OrderCancelledEvent, OrderTriggeredEvent,
+                                  FillEvent, LiquidationEvent, FundingEvent, DepositEvent, WithdrawalEvent,
+                                  WriteOffEvent, MarginSettingsEvent, TransferEvent>;
 
 // Returns the change of balance for an event that settles (every fill does, even for zero), and nothing for the others.
 inline std::optional<Money> get_cash_change(const TradingEvent& event) {
@@ -371,6 +404,17 @@ struct OpenOrderView {
   bool operator==(const OpenOrderView&) const = default;
 };
 
+// A key of either role can read the account. Neither can move its money or change its keys.
+TUVALO_NAMED_ENUM(KeyRole, trade, read_only)
+
+struct AuthorizedKey {
+  FixedBytes<32> key{};
+  uint64_t expiry_time_ms = 0;
+  KeyRole role = KeyRole::trade;
+  TUVALO_FIELDS(key, expiry_time_ms, role)
+  bool operator==(const AuthorizedKey&) const = default;
+};
+
 struct AccountView {
   Money balance;  // Cross cash plus isolated margin: the sum of every event's `amount`.
   Money equity;   // Balance plus unrealized profit minus unsettled funding, over all positions.
@@ -381,8 +425,10 @@ struct AccountView {
   Money available;  // What a new order may use for its initial margin, its fee and its instant loss.
   std::vector<PositionView> positions;     // By market: each with a position, a resting order or a changed setting.
   std::vector<OpenOrderView> open_orders;  // By client order id.
+  Money rolling_volume{};                  // It selects the fee tiers of the next block.
+  std::vector<AuthorizedKey> keys{};       // Those that have not expired, in the order of their last authorization.
   TUVALO_FIELDS(balance, equity, cross_equity, initial_margin, maintenance_margin, withdrawable, available, positions,
-                open_orders)
+                open_orders, rolling_volume, keys)
   bool operator==(const AccountView&) const = default;
 };
 

@@ -5,10 +5,6 @@ namespace tuvalo::reference {
 
 using namespace protocol;
 
-Integer Model::get_fee(MarketId market, int64_t price, int64_t size, uint32_t ppm) const {
-  return (bug_ == Bug::fee_rounds_down ? round_down : round_up)(get_value(market, price, size) * ppm, 1'000'000);
-}
-
 // Changes only the account's cash and its holding in `market`, so a Trial undoes it.
 FillEvent Model::apply_fill(const Leg& leg, MarketId market, int64_t price, int64_t size) {
   deduct_funding(leg.account, market);
@@ -101,6 +97,9 @@ void Model::execute_trade(const Leg& maker, const Leg& taker, MarketId market, i
   const std::array legs{std::pair(maker, get_sign(maker)), std::pair(taker, get_sign(taker))};
   for (const auto& [leg, old_sign] : legs) pay_funding(leg.account, market);
   for (const auto& [leg, old_sign] : legs) book_fill(leg, market, price, size);
+  if (taker.type == FillType::taker && !listings_[market].parameters.fee_tiers.empty()) {
+    for (const auto& [leg, old_sign] : legs) add_volume(leg.account, get_value(market, price, size));
+  }
   for (const auto& [leg, old_sign] : legs) {
     if (old_sign != 0 && get_sign(leg) != old_sign) finish_position(leg.account, market, leg.sign);
     if (get_sign(leg) != old_sign) arm_triggers(leg.account, market);

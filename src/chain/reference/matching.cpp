@@ -18,7 +18,7 @@ Leg Model::make_maker_leg(const OpenOrder& resting, int64_t size) const {
           order.client_order_id,
           FillType::maker,
           to_sign(order.side),
-          get_fee(order.market, order.price.value, size, listings_[order.market].parameters.maker_fee_ppm),
+          get_fee(order.market, order.price.value, size, get_rates(resting.owner, order.market).maker_fee_ppm),
           order.size.value - size};
 }
 
@@ -47,14 +47,15 @@ Step Model::plan_step(AccountIndex account, const PlaceOrder& order, const OpenO
   if (lots == 0) return {.taker_reason = CancelReason::open_interest_cap};
 
   const auto size = static_cast<int64_t>(lots);
-  const Leg maker = make_maker_leg(resting, size);
+  Leg maker = make_maker_leg(resting, size);
   Leg taker{account,
             order.client_order_id,
             FillType::taker,
             sign,
-            get_fee(market, price, size, listings_[market].parameters.taker_fee_ppm),
+            get_fee(market, price, size, get_rates(account, market).taker_fee_ppm),
             order.size.value - size};
   if (is_liquidation) {
+    if (bug_ != Bug::liquidation_pays_rebate) maker.fee = std::max<Integer>(maker.fee, 0);
     const Integer surplus = get_value(market, sign * (order.price.value - price), size);
     taker = {account,        {}, FillType::liquidation, sign, std::min(get_fee(market, price, size, 10'000), surplus),
              taker.remaining};

@@ -81,4 +81,24 @@ Refusal Model::withdraw(AccountIndex account, int64_t amount) {
   return std::nullopt;
 }
 
+Refusal Model::transfer(AccountIndex sender, std::optional<AccountIndex> recipient, int64_t amount, int64_t fee) {
+  if (amount <= 0) return TradingRefusal::invalid_amount;
+  if (const Refusal refusal = check_removal(sender, Group(), amount)) return refusal;
+  Integer held;
+  for (const auto& [height, received] : traders_[sender].received_transfers) {
+    if (height + 40 > height_ && bug_ != Bug::no_transfer_hold) held += received;
+  }
+  if (check_removal(sender, Group(), held + amount)) return TradingRefusal::transfer_on_hold;
+  if (!recipient) return TradingRefusal::unknown_recipient;
+  record_free_margin(*recipient);
+  traders_[sender].cash -= amount;
+  traders_[*recipient].cash += amount - fee;
+  traders_[*recipient].received_transfers[height_] += amount - fee;
+  fees_ += fee;
+  queue_review(sender);
+  events.push_back({sender, TransferEvent{Money(-amount)}});
+  events.push_back({*recipient, TransferEvent{Money(amount - fee), Money(fee)}});
+  return std::nullopt;
+}
+
 }  // namespace tuvalo::reference

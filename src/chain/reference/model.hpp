@@ -28,6 +28,8 @@ class Model {
   void update_marks();
   Refusal deposit(std::optional<AccountIndex> account, int64_t amount);
   Refusal withdraw(AccountIndex account, int64_t amount);
+  // `recipient` pays `fee`. It is empty if it does not exist.
+  Refusal transfer(AccountIndex sender, std::optional<AccountIndex> recipient, int64_t amount, int64_t fee);
   void take_collected_fees();
   Refusal apply(AccountIndex account, const protocol::TradingAction& action);
   // Returns the index and the refusal of the first refused order, and then places none. They must be post-only.
@@ -130,8 +132,13 @@ class Model {
   std::pair<bool, int64_t> simulate_match(AccountIndex account, PlaceOrder order, int64_t step_limit);
   Refusal check_fill_or_kill(AccountIndex account, const PlaceOrder& order);
 
+  // fees.cpp
+  Integer get_fee(MarketId market, int64_t price, int64_t size, int64_t ppm) const;
+  Integer sum_volume(const std::map<uint64_t, Integer>& daily_volumes) const;
+  protocol::FeeTier get_rates(AccountIndex account, MarketId market) const;
+  void add_volume(AccountIndex account, const Integer& notional);
+
   // fills.cpp
-  Integer get_fee(MarketId market, int64_t price, int64_t size, uint32_t ppm) const;
   protocol::FillEvent apply_fill(const Leg& leg, MarketId market, int64_t price, int64_t size);
   bool would_allow_fill(const Leg& leg, const PlaceOrder& order, int64_t price, int64_t size);
   void book_fill(const Leg& leg, MarketId market, int64_t price, int64_t size);

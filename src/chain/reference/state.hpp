@@ -26,7 +26,7 @@ using Group = std::optional<MarketId>;
 TUVALO_NAMED_ENUM(Bug, none, newest_order_first, larger_modify_keeps_priority, fee_rounds_down, no_instant_loss,
                   no_maker_margin_check, no_reduce_only_cap, no_tier_deduction, funding_charges_halts,
                   best_account_liquidated_first, closes_one_step_late, deleverage_at_mark, no_id_blocking,
-                  kept_profit_pays_losses)
+                  kept_profit_pays_losses, volume_never_expires, liquidation_pays_rebate, no_transfer_hold)
 
 struct AccountEvent {
   AccountIndex account = 0;
@@ -114,6 +114,11 @@ struct Trader {
   bool is_in_review_queue = false;
   int64_t priority = 0;          // Its key, if it is in the liquidation queue.
   uint64_t valuation_block = 0;  // The last block that it cost work in as a counterparty.
+
+  std::map<uint64_t, Integer> volumes;  // By UTC day.
+  uint64_t volume_block = 0;
+  Integer volume_before_block;                     // Of the block whose Model::block_count_ is `volume_block`.
+  std::map<uint64_t, Integer> received_transfers;  // By height.
 
   absl::btree_map<ClientOrderId, ClientOrderId> used_id_runs;  // From the first id of a run to its last.
   std::map<ClientOrderId, uint64_t> blocked_at_height;

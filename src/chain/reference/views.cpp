@@ -38,6 +38,7 @@ AccountView Model::get_view(AccountIndex account) const {
                    to_money(get_maintenance(account, Group())),
                    to_money(get_free_equity(account, Group()).first),
                    to_money(std::max<Integer>(get_usable_equity(account, Group()) - get_initial(account, Group()), 0))};
+  view.rolling_volume = to_money(sum_volume(traders_[account].volumes));
   for (const auto* orders : {&traders_[account].resting_orders, &traders_[account].triggers}) {
     for (const auto& [id, open] : *orders) {
       PlaceOrder order = open.order;

@@ -33,6 +33,8 @@ BlockReplayer::BlockReplayer(const Genesis& genesis, const InitialAccounts& acco
     : model_(make_model(genesis, accounts.trader_count)),
       account_indexes_(accounts.trader_count),
       fill_counts_(accounts.trader_count),
+      are_funded_(accounts.trader_count, accounts.balance >= protocol::micro_usd_per_usd),
+      get_account_id_(accounts.get_account_id),
       expected_updates_(accounts.trader_count) {
   for (reference::AccountIndex account = 0; account < accounts.trader_count; ++account) {
     traders_.push_back(accounts.registration_order.empty() ? account : accounts.registration_order.at(account));
@@ -88,6 +90,7 @@ Objection BlockReplayer::apply_deposits(std::span<const UpdateRecord* const> upd
       if (requested_deposits_.extract({record->trader, deposit->amount.value}).empty())
         return fmt::format("trader {} was credited {}, which no history deposited", record->trader, deposit->amount);
       model_->deposit(account_indexes_[record->trader], deposit->amount);
+      if (deposit->amount.value >= protocol::micro_usd_per_usd) are_funded_[record->trader] = true;
     }
   }
   return std::nullopt;
@@ -108,11 +111,29 @@ std::optional<Refusal> BlockReplayer::apply_withdrawal(const ExecutedOrder& orde
   return std::nullopt;
 }
 
+std::optional<Refusal> BlockReplayer::apply_transfer(TraderIndex sender, const protocol::Transfer& request) {
+  if (request.amount < protocol::min_transfer) return ActionRefusal::below_min_transfer;
+  for (auto trader = static_cast<TraderIndex>(traders_by_id_.size()); trader < traders_.size(); ++trader)
+    traders_by_id_.emplace(get_account_id_(trader), trader);
+  const auto entry = traders_by_id_.find(request.recipient);
+  if (entry == traders_by_id_.end())
+    return model_->transfer(account_indexes_[sender], std::nullopt, request.amount, {});
+  const TraderIndex recipient = entry->second;
+  if (recipient == sender) return ActionRefusal::invalid_destination;
+  const Money fee = are_funded_[recipient] ? Money(0) : protocol::activation_fee;
+  if (const auto refusal = model_->transfer(account_indexes_[sender], account_indexes_[recipient], request.amount, fee))
+    return *refusal;
+  are_funded_[recipient] = true;
+  return std::nullopt;
+}
+
 std::optional<Refusal> BlockReplayer::apply_operation(const ExecutedOrder& order, uint64_t time_ms) {
   if (order.reported_refusal == Refusal(ActionRefusal::skipped)) return order.reported_refusal;  // See StreamChecker.
   if (!order.action) return order.reported_refusal;
   if (time_ms > order.expiry_time_ms) return ActionRefusal::expired;
   if (const auto* request = std::get_if<Withdraw>(&*order.action)) return apply_withdrawal(order, *request);
+  if (const auto* request = std::get_if<protocol::Transfer>(&*order.action))
+    return apply_transfer(order.trader, *request);
   const auto* action = std::get_if<TradingAction>(&*order.action);
   if (action == nullptr) throw std::runtime_error("a history holds a change of keys, which is not modelled");
   const reference::AccountIndex account = account_indexes_[order.trader];

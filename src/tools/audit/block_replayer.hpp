@@ -2,6 +2,8 @@
 // accounts' updates with the model's.
 #pragma once
 
+#include <functional>
+
 #include "audit/exchange_model.hpp"
 #include "audit/stream_checker.hpp"
 
@@ -10,7 +12,8 @@ namespace tuvalo::audit {
 struct InitialAccounts {
   uint32_t trader_count = 0;
   int64_t balance = 0;
-  std::vector<TraderIndex> registration_order{};  // Empty if it is ascending.
+  std::vector<TraderIndex> registration_order{};           // Empty if it is ascending.
+  std::function<AccountId(TraderIndex)> get_account_id{};  // Called only if a history holds a transfer.
 };
 
 // How a block differs from the recomputed one.
@@ -45,6 +48,7 @@ class BlockReplayer {
   Objection apply_public_result(const PublicResult& result);
   Objection apply_deposits(std::span<const UpdateRecord* const> updates);
   std::optional<Refusal> apply_withdrawal(const ExecutedOrder& order, const Withdraw& request);
+  std::optional<Refusal> apply_transfer(TraderIndex sender, const protocol::Transfer& request);
   std::optional<Refusal> apply_operation(const ExecutedOrder& order, uint64_t time_ms);
   void apply_resting_cancels(std::span<const ExecutedOrder> orders, uint64_t time_ms);
   void add_outcome(const ExecutedOrder& order, const std::optional<Refusal>& refusal);
@@ -57,6 +61,9 @@ class BlockReplayer {
   std::vector<reference::AccountIndex> account_indexes_;  // By trader.
   std::vector<TraderIndex> traders_;                      // By account.
   std::vector<uint64_t> fill_counts_;                     // By trader, of the fills that have numbers.
+  std::vector<bool> are_funded_;                          // By trader.
+  std::function<AccountId(TraderIndex)> get_account_id_;
+  std::map<AccountId, TraderIndex> traders_by_id_;  // Filled for the first transfer.
   std::multiset<std::pair<TraderIndex, int64_t>> requested_deposits_;
   // The atomic bundles with a refused cancel. The cancels of a bundle that waits are in an earlier block than its
   // orders.

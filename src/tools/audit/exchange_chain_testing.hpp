@@ -37,6 +37,8 @@ inline Withdraw make_withdrawal(int64_t amount_usd) {
   return {Money(amount_usd * one_usd), protocol::make_external_address({1})};
 }
 
+inline AccountId make_account_id(TraderIndex trader) { return {static_cast<uint8_t>(trader)}; }
+
 class ExchangeChain {
  public:
   explicit ExchangeChain(uint32_t account_count = trader_count, MarketId listed_count = market_count)
@@ -47,6 +49,8 @@ class ExchangeChain {
            .tiers = {{protocol::Money(0), 500, 250}, {protocol::Money(5'000'000'000), 1000, 500}},
            .impact_notional = protocol::Money(100'000'000),
            .liquidation_slice_notional = protocol::Money(1'000'000'000)});
+      if (market == 2)
+        genesis_.markets.back().fee_tiers = {{Money(2'000 * one_usd), 0, 400}, {Money(9'000 * one_usd), -100, 300}};
       storage::require_value(exchange_.add_market(genesis_.markets.back()));
     }
     EXPECT_TRUE(exchange_.deposit_to_insurance_fund(protocol::Money(initial_balance / 10)));
@@ -88,13 +92,20 @@ class ExchangeChain {
     add_outcome(trader, operation, std::nullopt, updates_[trader].events.size() - 1);
   }
 
+  static std::optional<TraderIndex> find_trader(const AccountId& id) {
+    return id[0] < trader_count ? std::optional<TraderIndex>(id[0]) : std::nullopt;
+  }
+
   void apply_order(TraderIndex trader, const AccountOperation& operation) {
     update_marks();
     AccountUpdate& update = updates_[trader];
     const size_t first_event_index = update.events.size();
     const auto* withdrawal = std::get_if<Withdraw>(&operation);
+    const auto* transfer = std::get_if<protocol::Transfer>(&operation);
     const auto applied = withdrawal != nullptr ? exchange_.withdraw(trader, withdrawal->amount)
-                                               : exchange_.apply(trader, std::get<TradingAction>(operation));
+                         : transfer != nullptr
+                             ? exchange_.transfer(trader, find_trader(transfer->recipient), transfer->amount)
+                             : exchange_.apply(trader, std::get<TradingAction>(operation));
     if (applied && withdrawal != nullptr)
       update.withdrawals.push_back({{}, withdrawal->amount, withdrawal->destination});
     collect_events();

@@ -26,6 +26,9 @@ class ReferenceModel final : public ExchangeModel {
     return model_.deposit(account, amount.value);
   }
   TradingResult withdraw(AccountIndex account, Money amount) override { return model_.withdraw(account, amount.value); }
+  TradingResult transfer(AccountIndex sender, std::optional<AccountIndex> recipient, Money amount, Money fee) override {
+    return model_.transfer(sender, recipient, amount.value, fee.value);
+  }
   TradingResult apply(AccountIndex account, const TradingAction& action) override {
     return model_.apply(account, action);
   }

@@ -27,6 +27,8 @@ class ExchangeModel {
   // Without `account`, the deposit goes to the insurance fund.
   virtual TradingResult deposit(std::optional<AccountIndex> account, Money amount) = 0;
   virtual TradingResult withdraw(AccountIndex account, Money amount) = 0;
+  virtual TradingResult transfer(AccountIndex sender, std::optional<AccountIndex> recipient, Money amount,
+                                 Money fee) = 0;
   virtual TradingResult apply(AccountIndex account, const TradingAction& action) = 0;
   virtual std::optional<std::pair<size_t, TradingRefusal>> place_all_or_none(AccountIndex account,
                                                                              std::span<const PlaceOrder> orders) = 0;

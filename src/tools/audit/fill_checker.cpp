@@ -143,7 +143,12 @@ void FillChecker::count_events(std::span<const UpdateRecord* const> updates) {
     for (const TradingEvent& event : record->update.events) {
       fired_trigger_count_ += std::holds_alternative<protocol::OrderTriggeredEvent>(event);
       withdrawal_count_ += std::holds_alternative<protocol::WithdrawalEvent>(event);
-      if (const auto* fill = std::get_if<FillEvent>(&event)) ++fill_counts_[fill->type];
+      if (const auto* transfer = std::get_if<protocol::TransferEvent>(&event))
+        transfer_count_ += transfer->amount.value < 0;
+      if (const auto* fill = std::get_if<FillEvent>(&event)) {
+        ++fill_counts_[fill->type];
+        rebate_count_ += fill->type == FillType::maker && fill->fee.value < 0;
+      }
     }
   }
 }
@@ -196,6 +201,8 @@ void FillChecker::finish(bool is_strict) {
   findings_.add_count("funding_rates_recomputed", funding_rate_count_);
   findings_.add_count("triggers_fired", fired_trigger_count_);
   findings_.add_count("withdrawals", withdrawal_count_);
+  findings_.add_count("transfers", transfer_count_);
+  findings_.add_count("rebates", rebate_count_);
   findings_.add_count("taker_fills", fill_counts_[FillType::taker]);
   findings_.add_count("liquidation_fills", fill_counts_[FillType::liquidation]);
   findings_.add_count("auto_deleverage_fills", fill_counts_[FillType::auto_deleverage]);

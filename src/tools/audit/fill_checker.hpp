@@ -61,6 +61,8 @@ class FillChecker {
   uint64_t funding_rate_count_ = 0;
   uint64_t fired_trigger_count_ = 0;
   uint64_t withdrawal_count_ = 0;
+  uint64_t transfer_count_ = 0;
+  uint64_t rebate_count_ = 0;
   std::map<FillType, uint64_t> fill_counts_;
 };
 

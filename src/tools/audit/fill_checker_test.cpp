@@ -90,6 +90,11 @@ class RandomChain : public ExchangeChain {
     const int64_t kind = draw(0, 40);
     const std::optional<MarketId> scope = draw(0, 1) == 0 ? std::optional(market) : std::nullopt;
     if (draw(0, 100) == 0) return make_withdrawal(draw(1, 100));
+    if (draw(0, 50) == 0) {
+      // The recipient may be no trader.
+      const auto recipient = static_cast<TraderIndex>((trader + draw(1, trader_count)) % (trader_count + 1));
+      return protocol::Transfer{Money(draw(1, 300) * one_usd), make_account_id(recipient)};
+    }
     if (draw(0, 100) == 0)
       return SetDeadManSwitch{scope, static_cast<uint32_t>(std::max<int64_t>(draw(-100, 100), 0) * 60)};
     if (draw(0, 100) == 0) return SetLeverage{market, static_cast<uint16_t>(draw(10, 21))};
@@ -131,7 +136,7 @@ TEST(AuditTest, TradingRulesAgreeWithExchangeOnRandomBlocks) {
   Findings findings;
   for (uint64_t seed = 0; seed < exchange::get_property_seed_count(40); ++seed) {
     RandomChain chain(seed);
-    FillChecker checker(chain.get_genesis(), {trader_count, initial_balance}, findings);
+    FillChecker checker(chain.get_genesis(), {trader_count, initial_balance, {}, make_account_id}, findings);
     for (int count = 0; count < 500; ++count) chain.check_next_block(checker);
     checker.finish(true);
   }
@@ -144,7 +149,7 @@ TEST(AuditTest, TradingRulesAgreeWithExchangeOnAtomicBundles) {
   for (uint64_t seed = 0; seed < exchange::get_property_seed_count(10); ++seed) {
     RandomChain chain(seed);
     chain.ladders_per_block = 8;
-    FillChecker checker(chain.get_genesis(), {trader_count, initial_balance}, findings);
+    FillChecker checker(chain.get_genesis(), {trader_count, initial_balance, {}, make_account_id}, findings);
     for (int count = 0; count < 300; ++count) chain.check_next_block(checker);
     checker.finish(true);
     EXPECT_THAT(chain.ladder_counts, testing::Each(testing::Gt(50)));
@@ -163,7 +168,7 @@ TEST(AuditTest, TradingRulesAgreeWithExchangeWhenCancelsAndTriggersExceedABlock)
   Findings findings;
   for (uint64_t seed = 0; seed < 10; ++seed) {
     RandomChain chain(seed);
-    FillChecker checker(chain.get_genesis(), {trader_count, initial_balance}, findings);
+    FillChecker checker(chain.get_genesis(), {trader_count, initial_balance, {}, make_account_id}, findings);
     chain.check_next_block(checker, 12'000, make_bid);
     chain.check_next_block(checker, 12'000, make_stop);
     chain.check_next_block(checker, 300, [](uint32_t) { return CancelAll{}; });

@@ -49,8 +49,8 @@ class ScriptedChain : public testing::Test, public ExchangeChain {
   }
 
   Findings findings_;
-  std::optional<FillChecker> checker_{std::in_place, get_genesis(), InitialAccounts{trader_count, initial_balance},
-                                      findings_};
+  std::optional<FillChecker> checker_{std::in_place, get_genesis(),
+                                      InitialAccounts{trader_count, initial_balance, {}, make_account_id}, findings_};
 };
 
 class PlantedTrade : public ScriptedChain, public testing::WithParamInterface<bool> {
@@ -79,6 +79,22 @@ TEST_P(PlantedTrade, TiedLiquidationsOutOfOrder) {
   end_block();
   swap_first_traders();
   expect_violation_if_planted("for trader 0, expected event 1");
+}
+
+TEST_P(PlantedTrade, TransferToAnotherAccountThanTheSignedOne) {
+  apply_order(0, protocol::Transfer{Money(5 * one_usd), make_account_id(is_planted() ? 2 : 1)});
+  orders_.back().action = protocol::Transfer{Money(5 * one_usd), make_account_id(1)};
+  end_block();
+  expect_violation_if_planted("for trader 2, event 0");
+}
+
+TEST_P(PlantedTrade, RebateWithoutItsVolume) {
+  protocol::MarketParameters parameters = genesis_.markets[2];
+  if (is_planted()) parameters.fee_tiers = {{Money(0), -100, 450}};
+  ASSERT_TRUE(exchange_.update_market(2, parameters));
+  execute_trade(0, 1, 100, 2);
+  end_block();
+  expect_violation_if_planted("for trader 1, expected event 1");
 }
 
 TEST_P(PlantedTrade, TiedRanksOutOfOrder) {

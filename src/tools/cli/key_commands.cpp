@@ -3,6 +3,7 @@
 #include "cli/commands.hpp"
 #include "cli/trader_options.hpp"
 #include "client/trader.hpp"
+#include "terminal/accounts.hpp"
 #include "wallet/key_file.hpp"
 
 namespace tuvalo::cli {
@@ -60,17 +61,34 @@ Result<> restore_account_key(const NewKeyOptions& options) {
 struct KeyOptions {
   Path key_file;
   Path passphrase_file;
+  uint32_t sub_account_index = 0;
   Path output;
 };
 
 KeyOptions& add_key_options(Command& command) {
   auto& options = command.create_state<KeyOptions>();
   add_key_file_options(command, options.key_file, options.passphrase_file).require();
+  add_sub_account_option(command, options.sub_account_index);
   return options;
 }
 
+Result<crypto::TraderKeys> read_account_keys(const KeyOptions& options) {
+  return TUVALO_TRY(wallet::read_trader_keys(options.key_file, options.passphrase_file))
+      .derive_sub_account(options.sub_account_index);
+}
+
+// The new file has the passphrase of --passphrase-file, if that is given.
+Result<> export_sub_account(const KeyOptions& options, bool is_encrypted) {
+  if (options.sub_account_index == 0) return make_error("--sub-account is 0, expected at least 1");
+  const crypto::TraderKeys keys = TUVALO_TRY(read_account_keys(options));
+  TUVALO_TRY(write_key_file({options.output, is_encrypted, options.passphrase_file}, keys));
+  std::cout << crypto::format_account_id(keys.get_account_id()) << '\n';
+  return {};
+}
+
 Result<> print_public_identity(const KeyOptions& options) {
-  const wallet::KeyFile key_file = TUVALO_TRY(wallet::read_key_file(options.key_file, options.passphrase_file));
+  const wallet::KeyFile own_keys = TUVALO_TRY(wallet::read_key_file(options.key_file, options.passphrase_file));
+  const wallet::KeyFile key_file = TUVALO_TRY(wallet::select_sub_account(own_keys, options.sub_account_index));
   const wallet::TradeKey signer = wallet::get_signer(key_file);
   std::cout << fmt::format(R"({{"kind":"{}","account":"{}","public_key":"{}"}})",
                            std::holds_alternative<wallet::TradeKey>(key_file) ? "trade_only" : "account",
@@ -80,24 +98,23 @@ Result<> print_public_identity(const KeyOptions& options) {
 }
 
 Result<> export_viewer_key(const KeyOptions& options) {
-  const crypto::TraderKeys keys = TUVALO_TRY(wallet::read_trader_keys(options.key_file, options.passphrase_file));
+  const crypto::TraderKeys keys = TUVALO_TRY(read_account_keys(options));
   return launch::create_text_file(options.output, crypto::format_viewer_key(keys.viewer_key) + "\n",
                                   launch::FileAccess::owner_only);
 }
 
 // Sends one action as the account key, and returns once a final block has applied it.
-Result<> execute_action(
-    Command& command, const terminal::SessionOptions& options,
-    const std::function<Result<client::OrderProgress>(terminal::Session&, const crypto::TraderKeys&)>& execute) {
+Result<> execute_action(Command& command, const terminal::SessionOptions& options,
+                        const std::function<Result<client::OrderProgress>(terminal::Session&)>& execute) {
   if (Result<> valid = validate_session_options(options); !valid) {
     command.failure_exit_code = usage_exit_code;
     return valid;
   }
   const wallet::KeyFile key_file = TUVALO_TRY(terminal::read_keys(options));
-  const auto* keys = std::get_if<crypto::TraderKeys>(&key_file);
-  if (keys == nullptr) return make_error("--key-file holds a trade-only key, expected the account's key file");
+  if (std::holds_alternative<wallet::TradeKey>(key_file))
+    return make_error("--key-file holds a trade-only key, expected the account's key file");
   const auto session = TUVALO_TRY(terminal::Session::open(options, key_file));
-  Result<client::OrderProgress> executed = execute(*session, *keys);
+  Result<client::OrderProgress> executed = execute(*session);
   if (session->is_outcome_unknown()) command.failure_exit_code = unknown_outcome_exit_code;
   const client::OrderProgress progress = TUVALO_TRY(executed);
   // The action has taken effect, so a failure to print it must not read as one with no effect.
@@ -127,6 +144,14 @@ void add_offline_commands(Command& group) {
   viewer.add_option("--output", exported.output, "The file to create").require();
   viewer.run = [&exported] { return export_viewer_key(exported); };
 
+  Command& sub_account =
+      group.add_command("export-sub-account", "Write a key file that controls only one sub-account, and print its id");
+  KeyOptions& source = add_key_options(sub_account);
+  auto& is_encrypted = sub_account.create_state<bool>();
+  sub_account.add_option("--output", source.output, "The key file to create").require();
+  sub_account.add_option("--encrypt", is_encrypted, "Ask for a passphrase that encrypts the new file");
+  sub_account.run = [&source, &is_encrypted] { return export_sub_account(source, is_encrypted); };
+
   Command& trade = group.add_command("create-trade-key", "Create a trade-only key file and print its public key");
   auto& [new_key, account] = trade.create_state<std::pair<NewKeyOptions, crypto::AccountId>>();
   trade.add_option("--account", "ID", account, crypto::parse_account_id, "The account that it trades for").require();
@@ -151,22 +176,34 @@ void add_chain_commands(Command& group) {
     return execute_action(open, options, &terminal::Session::register_account);
   };
 
-  Command& authorize = group.add_command("authorize", "Let a trade-only key trade for the account");
+  Command& authorize = group.add_command("authorize", "Let a trade-only key trade for the account, or only read it");
+  auto& is_read_only = authorize.create_state<bool>();
   auto& lifetime_hours = authorize.create_state<uint16_t>() = 720;
   authorize.run = [&, &key = add_public_key_option(authorize), &options = add_account_options(authorize)] {
-    return execute_action(authorize, options, [&](terminal::Session& session, const crypto::TraderKeys&) {
+    return execute_action(authorize, options, [&](terminal::Session& session) {
       const uint64_t now_ms = std::chrono::system_clock::now().time_since_epoch() / 1ms;
-      return session.execute(protocol::AuthorizeKey{key, now_ms + lifetime_hours * hour_ms});
+      const uint64_t expiry_time_ms = now_ms + lifetime_hours * hour_ms;
+      return is_read_only ? session.execute(protocol::AuthorizeReadKey{key, expiry_time_ms})
+                          : session.execute(protocol::AuthorizeKey{key, expiry_time_ms});
     });
   };
   authorize.add_option("--hours", lifetime_hours, "The time until the authorization expires");
+  authorize.add_option("--read-only", is_read_only,
+                       "The key reads balances, positions and open orders, and signs nothing");
 
   Command& revoke = group.add_command("revoke", "End a trade-only key's authorization");
+  auto& cancels_orders = revoke.create_state<bool>();
   revoke.run = [&, &key = add_public_key_option(revoke), &options = add_account_options(revoke)] {
-    return execute_action(revoke, options, [&](terminal::Session& session, const crypto::TraderKeys&) {
-      return session.execute(protocol::RevokeKey{key});
+    return execute_action(revoke, options, [&](terminal::Session& session) {
+      return cancels_orders ? session.execute(protocol::RevokeKeyAndCancelOrders{key})
+                            : session.execute(protocol::RevokeKey{key});
     });
   };
+  revoke.add_option("--cancel-orders", cancels_orders,
+                    "In the same step, cancel all of the account's orders, stops included");
+
+  set_report(group.add_command("list", "List the account's authorized keys"), "key list --json",
+             [](terminal::Session& session) { return session.read_account_summary().map(terminal::describe_keys); });
 }
 
 }  // namespace

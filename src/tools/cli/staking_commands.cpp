@@ -279,6 +279,13 @@ void add_vote_commands(Command& group) {
   upgrade.add_option("--protocol-version", next.version, "The current version plus 1").require();
   set_vote(upgrade, [&](ChainSession&) { return Proposal(next); });
 
+  Command& venue = group.add_command("venue", "Vote to pay a share of all fees to one operator's balance");
+  auto& share = venue.create_state<SetVenue>();
+  venue.add_option("--operator-key", "HEX", share.operator_key, parse_fixed_hex<32>,
+                   "The venue's; omit it for a share of 0");
+  venue.add_option("--fee-share-bps", share.fee_share_bps, "From 0 to 10,000").require();
+  set_vote(venue, [&](ChainSession&) { return Proposal(share); });
+
   Command& chain = group.add_command("parameters", "Vote to change the chain's parameters");
   auto& chain_path = chain.create_state<Path>();
   chain.add_option("--file", chain_path, "TOML with the keys to change, as in [parameters] of a genesis").require();

@@ -1,19 +1,18 @@
-// The commands with which a person trades: order, positions, balance, markets, leverage and withdraw.
+// The commands with which a person trades: order, positions, balance, markets, fees, leverage, transfer and withdraw.
 #include <boost/json/serialize.hpp>
 #include <iostream>
 
 #include "cli/commands.hpp"
 #include "cli/session_options.hpp"
 #include "cli/trader_options.hpp"
+#include "terminal/accounts.hpp"
 #include "terminal/actions.hpp"
 
 namespace tuvalo::cli {
-namespace {
 
 using terminal::Report;
 using terminal::Session;
 
-// Makes `command` connect, call `make_report` and print the report.
 void set_report(Command& command, std::string_view example, std::function<Result<Report>(Session&)> make_report) {
   auto& is_json = command.create_state<bool>();
   command.add_option("--json", is_json, "Print one JSON object");
@@ -40,6 +39,8 @@ void set_report(Command& command, std::string_view example, std::function<Result
     return {};
   };
 }
+
+namespace {
 
 std::optional<std::string>& add_market_option(Command& command, std::string help) {
   auto& name = command.create_state<std::optional<std::string>>();
@@ -130,6 +131,12 @@ void add_read_commands(Command& root) {
              "balance --key-file trader.key --genesis genesis.toml", [](Session& session) -> Result<Report> {
                return terminal::describe_balance(session.get_account_id(), TUVALO_TRY(session.read_account_summary()));
              });
+  set_report(root.add_command("fees", "Show a trader's rolling volume and fee rates"), "fees --json",
+             [](Session& session) -> Result<Report> {
+               const protocol::AccountSnapshot snapshot = TUVALO_TRY(session.read_account_summary());
+               TUVALO_TRY(session.read_markets());
+               return terminal::describe_fees(snapshot, session.get_markets());
+             });
   set_report(root.add_command("markets", "List the markets with their oracle prices, ticks and lots"), "markets --json",
              [](Session& session) -> Result<terminal::Report> {
                TUVALO_TRY(session.read_markets());
@@ -144,6 +151,15 @@ void add_account_commands(Command& root) {
   leverage.add_option("market", market, "Such as BTCUSDC").require();
   leverage.add_option("leverage", factor, "From 1 to the market's maximum").require();
   set_report(leverage, "leverage BTCUSDC 5", [&](Session& session) { return set_leverage(session, market, factor); });
+
+  Command& transfer = root.add_command("transfer", "Move a trader's collateral to another account, privately");
+  auto& request = transfer.create_state<terminal::TransferRequest>();
+  transfer.add_option("amount", "USD", request.amount, parse_positive_usd, "At least 1").require();
+  transfer.add_option("--to", "ID", request.recipient, crypto::parse_account_id, "A registered account");
+  transfer.add_option("--to-sub-account", request.sub_account_index,
+                      "A sub-account of the key file; 0 is its own account");
+  set_report(transfer, "transfer 500 --to-sub-account 1",
+             [&](Session& session) { return transfer_collateral(session, request); });
 
   Command& withdraw =
       root.add_command("withdraw", "Withdraw a trader's collateral; `withdrawal prove` makes the proof");

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "cli/command.hpp"
+#include "terminal/report.hpp"
 #include "terminal/session.hpp"
 
 namespace tuvalo::cli {
@@ -17,9 +18,19 @@ Option& add_key_file_options(Command& command, auto& key_file, std::filesystem::
   return option;
 }
 
+inline void add_sub_account_option(Command& command, uint32_t& index) {
+  command.add_option("--sub-account", index, "Use this sub-account of the key file; 0 is its own account")
+      .read_environment("TUVALO_SUB_ACCOUNT");
+}
+
+// Makes `command` connect, call `make_report` and print the report.
+void set_report(Command& command, std::string_view example,
+                std::function<Result<terminal::Report>(terminal::Session&)> make_report);
+
 inline terminal::SessionOptions& add_account_options(Command& command) {
   auto& options = command.create_state<terminal::SessionOptions>();
   add_key_file_options(command, options.key_file, options.passphrase_file);
+  add_sub_account_option(command, options.sub_account_index);
   command.add_option("--genesis", options.genesis_file, "The chain's genesis file").read_environment("TUVALO_GENESIS");
   command.add_option("--chain-id", "HEX", options.chain_id, parse_fixed_hex<32>, "With --validator, replaces --genesis")
       .read_environment("TUVALO_CHAIN_ID");

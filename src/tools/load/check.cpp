@@ -101,6 +101,7 @@ Result<> run_check(const CheckOptions& options, std::ostream& output, std::ostre
                              .is_strict = options.is_strict,
                              .make_upgrade_model = make_upgrade_model};
   inputs.accounts.registration_order = TUVALO_TRY(devnet::read_registration_order(devnet));
+  inputs.accounts.get_account_id = [&](uint32_t trader) { return devnet.derive_trader_keys(trader).get_account_id(); };
   audit::Findings findings;
   try {
     if (options.reads_path) inputs.reads = audit::load_read_log(*options.reads_path);

@@ -55,7 +55,10 @@ size_t choose_signing_thread_count(const Options& options) {
 // With bundles, a hand-over to another thread costs more than the few signatures.
 bool signs_on_pool(const Options& options) { return options.signing_thread_count > 0 || options.max_bundle_size == 1; }
 
-protocol::AccountOperation make_operation(const trace::TraceEvent& event, protocol::ClientOrderId offset) {
+protocol::AccountOperation make_operation(const devnet::Devnet& devnet, const trace::TraceEvent& event,
+                                          protocol::ClientOrderId offset) {
+  if (const auto* transfer = std::get_if<trace::Transfer>(&event.payload))
+    return protocol::Transfer{transfer->amount, devnet.derive_trader_keys(transfer->recipient).get_account_id()};
   if (const auto* withdrawal = std::get_if<trace::Withdrawal>(&event.payload)) {
     protocol::ExternalAddress destination = crypto::hash_encoded("tuvalo/load-destination", event.trader);
     std::fill_n(destination.begin(), 12, 0);  // An address has 20 bytes.
@@ -275,7 +278,7 @@ class LoadRun {
         continue;
       }
       const Trader& trader = clients_.get_trader(event.trader, find_order_id(event));
-      chunks[trader.sender_index].push_back({&trader, time, make_operation(event, id_offset)});
+      chunks[trader.sender_index].push_back({&trader, time, make_operation(devnet_, event, id_offset)});
       if (chunks[trader.sender_index].size() < max_chunk_size) continue;
       flush_chunk(trader.sender_index);
       if (!wait_for_turn(time)) break;

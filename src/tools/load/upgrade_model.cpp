@@ -78,6 +78,11 @@ class UpgradeModel final : public audit::ExchangeModel {
   TradingResult withdraw(AccountIndex account, Money amount) override {
     return run_step([&](auto& exchange) { return exchange.withdraw(account, amount); });
   }
+  TradingResult transfer(AccountIndex sender, std::optional<AccountIndex> recipient, Money amount, Money fee) override {
+    auto* live_exchange = std::get_if<exchange::Exchange>(&exchange_);
+    if (live_exchange == nullptr) throw std::runtime_error("a history holds a transfer before protocol version 4");
+    return run_step([&](auto& /*exchange*/) { return live_exchange->transfer(sender, recipient, amount, fee); });
+  }
   TradingResult apply(AccountIndex account, const TradingAction& action) override {
     return run_step([&](auto& exchange) { return exchange.apply(account, action); });
   }

@@ -10,7 +10,8 @@ namespace tuvalo::load {
 // The other events go to the validators' feeds.
 inline bool is_sent_by_trader(const trace::TraceEvent& event) {
   return std::holds_alternative<protocol::TradingAction>(event.payload) ||
-         std::holds_alternative<trace::Withdrawal>(event.payload);
+         std::holds_alternative<trace::Withdrawal>(event.payload) ||
+         std::holds_alternative<trace::Transfer>(event.payload);
 }
 
 class Workload {

@@ -18,6 +18,20 @@ void bind_values(launch::TomlSchema& schema, const ParameterValues& defaults, Pa
   }
 }
 
+// Sets `values` if the file has `key`.
+template <class T>
+void bind_optional_tables(launch::TomlSchema& schema, std::string_view key, std::optional<std::vector<T>>& values,
+                          void (*bind_element)(launch::TomlSchema&, T&)) {
+  // Only a file without the key leaves this element as it is.
+  std::vector<std::optional<T>> elements(1);
+  schema.bind_tables(key, elements, [&](launch::TomlSchema& table, std::optional<T>& element) {
+    bind_element(table, element.emplace());
+  });
+  if (std::ranges::count(elements, std::optional<T>()) > 0) return;
+  values.emplace();
+  for (const auto& element : elements) values->push_back(*element);
+}
+
 }  // namespace
 
 Result<Proposal> read_parameters_proposal(const launch::Path& path) {
@@ -34,16 +48,11 @@ Result<Proposal> read_market_proposal(const launch::Path& path) {
   TUVALO_TRY(launch::read_toml_file(path, [&](launch::TomlSchema& schema) {
     schema.require("name", change.name);
     bind_values(schema, execution::list_values(MarketParameters()), change.values);
-    // Only a file without the key leaves this element as it is.
-    std::vector<std::optional<MarginTier>> tiers(1);
-    schema.bind_tables("tiers", tiers, [](launch::TomlSchema& table, std::optional<MarginTier>& tier) {
-      launch::bind_margin_tier(table, tier.emplace());
-    });
-    if (std::ranges::count(tiers, std::optional<MarginTier>()) > 0) return;
-    change.tiers.emplace();
-    for (const auto& tier : tiers) change.tiers->push_back(*tier);
+    bind_optional_tables(schema, "tiers", change.tiers, launch::bind_margin_tier);
+    bind_optional_tables(schema, "fee_tiers", change.fee_tiers, launch::bind_fee_tier);
   }));
-  if (change.values.empty() && !change.tiers) return make_error("{} has no key to change", path.string());
+  if (change.values.empty() && !change.tiers && !change.fee_tiers)
+    return make_error("{} has no key to change", path.string());
   return change;
 }
 

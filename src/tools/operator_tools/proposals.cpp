@@ -21,9 +21,9 @@ Settings list_settings(T value, void (*bind)(launch::TomlSchema&, T&)) {
   std::istringstream lines(launch::format_toml([&](launch::TomlSchema& schema) { bind(schema, value); }));
   Settings settings;
   std::string prefix;
-  size_t table_count = 0;
+  std::map<std::string, size_t> table_counts;
   for (std::string line; std::getline(lines, line);) {
-    if (line.starts_with("[[")) prefix = fmt::format("{}[{}].", line.substr(2, line.size() - 4), table_count++);
+    if (line.starts_with("[[")) prefix = fmt::format("{}[{}].", line.substr(2, line.size() - 4), table_counts[line]++);
     const size_t separator = line.find(" = ");
     if (separator != std::string::npos) settings[prefix + line.substr(0, separator)] = line.substr(separator + 3);
   }
@@ -70,8 +70,9 @@ std::string describe_market_change(const ChangeMarket& change, std::span<const M
   MarketParameters market = listed != markets.end() ? listed->parameters : MarketParameters();
   const Settings current = list_settings(market, launch::bind_market);
   std::string text = "set market " + change.name;
-  if (change.tiers) {
-    market.tiers = *change.tiers;
+  if (change.tiers || change.fee_tiers) {
+    market.tiers = change.tiers.value_or(market.tiers);
+    market.fee_tiers = change.fee_tiers.value_or(market.fee_tiers);
     text += format_changes(current, list_settings(market, launch::bind_market), "tiers: as listed");
   }
   return text + format_values(listed != markets.end() ? current : Settings(), change.values);
@@ -88,6 +89,11 @@ std::string describe_market_state(const SetMarketState& change, std::span<const 
          (has_price ? exchange::format_price(change.settlement_price, market.parameters) : "the last mark");
 }
 
+std::string describe_venue(const SetVenue& venue) {
+  if (venue == SetVenue()) return "no venue gets fees";
+  return fmt::format("the venue {} gets {} bps of fees", to_hex(venue.operator_key), venue.fee_share_bps);
+}
+
 std::string describe_proposal(const Proposal& proposal, const ChainParameters& current,
                               std::span<const MarketView> markets) {
   const Overloaded describe{
@@ -102,6 +108,7 @@ std::string describe_proposal(const Proposal& proposal, const ChainParameters& c
         return "set the chain's parameters" +
                format_values(list_settings(current, launch::bind_chain_parameters), change.values);
       },
+      [](const SetVenue& venue) { return describe_venue(venue); },
       [](const UpgradeProtocol& upgrade) { return fmt::format("upgrade to protocol version {}", upgrade.version); },
       [&](const SetMarketState& change) { return describe_market_state(change, markets); }};
   return std::visit(describe, proposal);
@@ -122,6 +129,7 @@ std::string format_proposals(const execution::StakingView& view, std::span<const
         effective_height > view.height ? fmt::format("at height {}", effective_height) : "when the pause ends";
     text += fmt::format("passed, effective {}: {}\n", time, describe_proposal(proposal, view.parameters, markets));
   }
+  if (view.venue != SetVenue()) text += fmt::format("in force: {}\n", describe_venue(view.venue));
   if (const ProtocolVersion approved = view.upgrades.get_approved_version(); approved > view.epoch.get_version()) {
     text += fmt::format("protocol version {} starts once a quorum of validators supports it\n", approved);
   }

@@ -1,6 +1,7 @@
 #include "terminal/session.hpp"
 
 #include "devnet/devnet.hpp"
+#include "exchange/limits.hpp"
 #include "gateway/refusals.hpp"
 #include "gateway/view_format.hpp"
 #include "launch/genesis_file.hpp"
@@ -56,9 +57,10 @@ Result<> validate_session_options(const SessionOptions& options) {
 }
 
 Result<std::unique_ptr<Session>> Session::open(const SessionOptions& options, const wallet::KeyFile& keys) {
-  std::unique_ptr<Session> session(new Session(options.timeout_s * 1s));
+  std::unique_ptr<Session> session(new Session(options, keys));
   const client::ClientOptions client_options = TUVALO_TRY(make_client_options(options));
-  const wallet::TradeKey signer = wallet::get_signer(keys);
+  const wallet::TradeKey signer =
+      wallet::get_signer(TUVALO_TRY(wallet::select_sub_account(keys, options.sub_account_index)));
   session->chain_id_ = client_options.verifier->get_chain_id();
   // A devnet with a fixed key seed has the chain id of its earlier runs.
   if (!options.devnet_directory) load_checkpoint_file(*client_options.verifier);
@@ -147,7 +149,8 @@ Result<client::OrderProgress> Session::execute(const protocol::AccountOperation&
   return progress;
 }
 
-Result<client::OrderProgress> Session::register_account(const crypto::TraderKeys& keys) {
+Result<client::OrderProgress> Session::register_account() {
+  const crypto::TraderKeys keys = std::get<crypto::TraderKeys>(keys_).derive_sub_account(sub_account_index_);
   TUVALO_TRY(require_live_chain());
   client::OrderProgress progress = TUVALO_TRY(wait_until_saved(trader_->register_account(keys)));
   if (progress.outcome->refusal) return tl::unexpected(make_refusal_error(*progress.outcome, ""));
@@ -167,10 +170,14 @@ std::string Session::explain_refusal(const protocol::AccountOperation& operation
         std::visit([](const auto& each) { return std::optional<protocol::MarketId>(each.market); }, *action);
     return market && read_markets() ? gateway::explain_refusal(get_name(*reason), markets_->get_market(*market)) : "";
   }
+  if (*reason == TradingRefusal::unknown_recipient) return "Its owner must first run `tuvalo key register`.";
+  if (*reason == TradingRefusal::transfer_on_hold)
+    return fmt::format("Money that the account received can move on after {} blocks.", exchange::transfer_hold_blocks);
   if (*reason != TradingRefusal::insufficient_margin && *reason != TradingRefusal::stale_oracle) return "";
   const Result<protocol::AccountSnapshot> account = read_account_summary();
   if (!account) return "";
-  return fmt::format("At most {} USD can be withdrawn.", gateway::format_money(account->view.withdrawable));
+  return fmt::format("At most {} USD can be {}.", gateway::format_money(account->view.withdrawable),
+                     std::holds_alternative<protocol::Transfer>(operation) ? "transferred" : "withdrawn");
 }
 
 SavedAction Session::get_saved_action() const {

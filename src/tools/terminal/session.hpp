@@ -30,6 +30,7 @@ struct SessionOptions {
   std::optional<protocol::ChainId> chain_id;
   std::vector<net::Address> validators;
   uint16_t timeout_s = 30;
+  uint32_t sub_account_index = 0;  // Zero for the account of the keys themselves.
 };
 
 // Fails, naming the options, unless `options` selects exactly one chain and one key.
@@ -41,12 +42,14 @@ struct SessionOptions {
 
 class Session : private client::Listener {
  public:
-  // Requires valid `options`.
+  // Requires valid `options`. It acts as their sub-account of `keys`.
   [[nodiscard]] static Result<std::unique_ptr<Session>> open(const SessionOptions& options,
                                                              const wallet::KeyFile& keys);
 
   const protocol::ChainId& get_chain_id() const { return chain_id_; }
   const protocol::AccountId& get_account_id() const { return trader_->get_account_id(); }
+  // As passed to open(), whichever sub-account the session acts as.
+  const wallet::KeyFile& get_keys() const { return keys_; }
   client::ClientStatus get_status();
   // Those of the genesis until they are read, which any other call may do. Names, ticks and lots never change, so a
   // cancel needs no read.
@@ -68,7 +71,8 @@ class Session : private client::Listener {
   // error the operation never takes effect, unless is_outcome_unknown().
   [[nodiscard]] Result<client::OrderProgress> execute(const protocol::AccountOperation& operation,
                                                       HaltPolicy policy = HaltPolicy::refuse);
-  [[nodiscard]] Result<client::OrderProgress> register_account(const crypto::TraderKeys& keys);
+  // Requires that get_keys() are those of an account.
+  [[nodiscard]] Result<client::OrderProgress> register_account();
   // Like execute(), but the outcome may hold a refusal.
   [[nodiscard]] Result<client::OrderProgress> save_operation(const protocol::AccountOperation& operation,
                                                              HaltPolicy policy);
@@ -84,7 +88,8 @@ class Session : private client::Listener {
   bool wait_for_updates(const std::function<bool(std::span<const protocol::AccountUpdate>)>& is_complete);
 
  private:
-  explicit Session(Duration timeout) : timeout_(timeout) {}
+  Session(const SessionOptions& options, const wallet::KeyFile& keys)
+      : timeout_(options.timeout_s * 1s), keys_(keys), sub_account_index_(options.sub_account_index) {}
   void on_saved(const client::OrderRef& order, const client::Saved& saved) override;
   void on_update(const protocol::ResultHeader& header, const protocol::AccountUpdate& update) override;
   Result<protocol::AccountSnapshot> require_markets(protocol::AccountSnapshot snapshot);
@@ -93,6 +98,8 @@ class Session : private client::Listener {
   std::string explain_refusal(const protocol::AccountOperation& operation, const protocol::Refusal& refusal);
 
   Duration timeout_;
+  wallet::KeyFile keys_;
+  uint32_t sub_account_index_;
   protocol::ChainId chain_id_{};
   bool is_outcome_unknown_ = false;
   std::optional<protocol::Height> halt_height_;  // Set if the chain was halted when the session opened.

@@ -135,7 +135,7 @@ TEST(Generator, CascadeHasTheSameStateHashEverywhere) {
   const auto source = make_workload({Profile::cascade, 2'000, 20, 1, 10'000'000, {{0, 10'000}}}).value();
   const ReplayReport report = replay_source(*source, {}).value();
   EXPECT_GE(report.refusal_counts.size(), 2);
-  EXPECT_EQ(to_hex(report.state_hash), "956643178e600e350b29e058d17d7b4515e6e125d3dcfacdcbb39be2b664a497");
+  EXPECT_EQ(to_hex(report.state_hash), "1ca3b9baa900fe94b370e583d277f5452388a569cd6f8a7e0c181c237a0493aa");
 }
 
 TEST(Generator, InvalidOptionsAreNamed) {

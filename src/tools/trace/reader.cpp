@@ -21,7 +21,8 @@ using protocol::Money;
 using protocol::Price;
 using protocol::Size;
 
-TUVALO_NAMED_ENUM(LineType, order, cancel, modify, cancel_all, oracle_price, deposit, withdrawal, dead_man_switch)
+TUVALO_NAMED_ENUM(LineType, order, cancel, modify, cancel_all, oracle_price, deposit, withdrawal, dead_man_switch,
+                  transfer)
 
 // Reads the fields of one JSON object. After the first error every read yields a default, so callers check once.
 class Fields {
@@ -213,6 +214,10 @@ class FileSource final : public TraceSource {
                                   Price(fields.get_integer<int64_t>("price"))};
     } else if (type == LineType::deposit) {
       event.payload = Deposit{Money(fields.get_integer<int64_t>("amount"))};
+    } else if (type == LineType::transfer) {
+      const auto recipient = fields.get_integer<uint32_t>("recipient", 0, header_.trader_count - 1);
+      if (recipient == event.trader) fields.fail("recipient", "must differ from \"trader\"");
+      event.payload = Transfer{Money(fields.get_integer<int64_t>("amount")), recipient};
     } else if (type == LineType::withdrawal) {
       event.payload = Withdrawal{Money(fields.get_integer<int64_t>("amount"))};
     } else {

@@ -132,6 +132,9 @@ class Replayer {
         Overloaded{[&](const protocol::TradingAction& action) { return exchange_.apply(event.trader, action); },
                    [&](const OraclePrice& price) { return exchange_.set_oracle_price(price.market, price.price); },
                    [&](const Deposit& deposit) { return exchange_.deposit(event.trader, deposit.amount); },
+                   [&](const Transfer& transfer) {
+                     return exchange_.transfer(event.trader, transfer.recipient, transfer.amount);
+                   },
                    [&](const Withdrawal& withdrawal) { return exchange_.withdraw(event.trader, withdrawal.amount); }},
         event.payload);
   }

@@ -44,11 +44,17 @@ struct Withdrawal {
   bool operator==(const Withdrawal&) const = default;
 };
 
+struct Transfer {
+  protocol::Money amount;
+  uint32_t recipient = 0;  // Another trader.
+  bool operator==(const Transfer&) const = default;
+};
+
 struct TraceEvent {
   uint64_t time_us = 0;
   uint32_t trader = 0;  // Zero for an OraclePrice.
   // An action is a PlaceOrder, a CancelOrder, a ModifyOrder, a CancelAll or a SetDeadManSwitch.
-  std::variant<protocol::TradingAction, OraclePrice, Deposit, Withdrawal> payload;
+  std::variant<protocol::TradingAction, OraclePrice, Deposit, Withdrawal, Transfer> payload;
   bool operator==(const TraceEvent&) const = default;
 };
 

@@ -71,6 +71,10 @@ Result<std::string> format_payload(const TraceEvent& event) {
                  [&](const Deposit& deposit) -> Result<std::string> {
                    return fmt::format(R"("deposit","trader":{},"amount":{})", event.trader, deposit.amount);
                  },
+                 [&](const Transfer& transfer) -> Result<std::string> {
+                   return fmt::format(R"("transfer","trader":{},"recipient":{},"amount":{})", event.trader,
+                                      transfer.recipient, transfer.amount);
+                 },
                  [&](const Withdrawal& withdrawal) -> Result<std::string> {
                    return fmt::format(R"("withdrawal","trader":{},"amount":{})", event.trader, withdrawal.amount);
                  }},

@@ -15,10 +15,8 @@ std::optional<protocol::ClientOrderId> find_client_order_id(const protocol::Acco
 }
 
 bool can_share_bundle(const QueuedAction& first, const QueuedAction& other, const BundlingRules& rules) {
-  // A RevokeKey has an allowance of its own at admission, but only alone.
-  const auto is_revocation = [](const QueuedAction& action) {
-    return std::holds_alternative<protocol::RevokeKey>(action.operation);
-  };
+  // A revocation has an allowance of its own at admission, but only alone.
+  const auto is_revocation = [](const QueuedAction& action) { return protocol::is_revocation(action.operation); };
   return !is_revocation(first) && !is_revocation(other) && first.options.expiry_blocks == other.options.expiry_blocks &&
          (!rules.separates_cancels || protocol::lowers_risk(first.operation) == protocol::lowers_risk(other.operation));
 }

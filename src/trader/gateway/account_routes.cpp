@@ -14,10 +14,11 @@ struct AccountQuery {
   uint64_t now_ms = 0;
 };
 
-Route make_account_route(std::function<json::value(const AccountQuery&)> describe) {
-  const Handler handler = [describe = std::move(describe)](Services& services, const Parameters& parameters,
-                                                           const Reply& reply) -> ApiResult<> {
+Route make_account_route(std::function<json::value(const AccountQuery&)> describe, bool requires_symbol = false) {
+  const Handler handler = [describe = std::move(describe), requires_symbol](
+                              Services& services, const Parameters& parameters, const Reply& reply) -> ApiResult<> {
     TUVALO_TRY(services.account.get_markets()->find_symbol(parameters));
+    if (requires_symbol) TUVALO_TRY(services.account.get_markets()->require_symbol(parameters));
     services.account.read_account([=, &services](const ApiResult<AccountViewPtr>& view) {
       if (!view) return reply(tl::unexpected(view.error()));
       services.query_runner.post(
@@ -60,6 +61,23 @@ json::value list_symbol_settings(const AccountQuery& query) {
     rows.push_back(describe_symbol_settings(position, query.markets.get_market(id)));
   }
   return rows;
+}
+
+json::value describe_commission_rates(const AccountQuery& query) {
+  const protocol::MarketParameters& market = query.market->parameters;
+  const protocol::FeeTier rates = market.get_fee_rates(query.view.rolling_volume);
+  return json::object{{"symbol", market.name},
+                      {"makerCommissionRate", exchange::format_multiple(rates.maker_fee_ppm, {1, 6})},
+                      {"takerCommissionRate", exchange::format_multiple(rates.taker_fee_ppm, {1, 6})}};
+}
+
+// Binance has one tier for all markets, so `feeTier` is the highest of any.
+json::object add_fee_tier(json::object account, const AccountQuery& query) {
+  size_t tier = 0;
+  for (const Market& market : query.markets.get_all())
+    tier = std::max(tier, market.parameters.count_reached_fee_tiers(query.view.rolling_volume));
+  account["feeTier"] = tier;
+  return account;
 }
 
 // For a mode of Binance that is always off here. Turning it off succeeds.
@@ -154,14 +172,16 @@ void add_account_routes(Routes& routes) {
     add_route("balance",
               [](const AccountQuery& query) { return json::array(1, describe_balance(query.view, query.now_ms)); });
     add_route("account", [=](const AccountQuery& query) {
-      json::object account = describe_account(query.view, query.now_ms);
+      json::object account = add_fee_tier(describe_account(query.view, query.now_ms), query);
       account["positions"] = list_positions(query, includes_unused);
       return account;
     });
   }
   routes.insert({
       {"GET /fapi/v1/symbolConfig", make_account_route(list_symbol_settings)},
-      {"GET /fapi/v1/accountConfig", {Access::signature, make_constant_handler(describe_account_settings())}},
+      {"GET /fapi/v1/commissionRate", make_account_route(describe_commission_rates, /*requires_symbol=*/true)},
+      {"GET /fapi/v1/accountConfig",
+       make_account_route([](const AccountQuery& query) { return add_fee_tier(describe_account_settings(), query); })},
       {"GET /fapi/v1/positionSide/dual",
        {Access::signature, make_constant_handler(json::object{{"dualSidePosition", false}})}},
       {"GET /fapi/v1/multiAssetsMargin",

@@ -10,6 +10,7 @@ using namespace protocol;
 std::string_view get_cause(const TradingEvent& event) {
   if (std::holds_alternative<DepositEvent>(event)) return "DEPOSIT";
   if (std::holds_alternative<WithdrawalEvent>(event)) return "WITHDRAW";
+  if (std::holds_alternative<TransferEvent>(event)) return "ASSET_TRANSFER";
   if (std::holds_alternative<FundingEvent>(event)) return "FUNDING_FEE";
   return std::holds_alternative<WriteOffEvent>(event) ? "INSURANCE_CLEAR" : "ORDER";
 }
@@ -166,7 +167,7 @@ json::object describe_account_change(const AccountChange& change, const Markets&
 }
 
 const char* format_income_type(IncomeType type) {
-  return std::array{"TRANSFER", "REALIZED_PNL", "FUNDING_FEE", "COMMISSION", "INSURANCE_CLEAR"}.at(
+  return std::array{"TRANSFER", "REALIZED_PNL", "FUNDING_FEE", "COMMISSION", "INSURANCE_CLEAR", "INTERNAL_TRANSFER"}.at(
       static_cast<size_t>(type));
 }
 
@@ -211,14 +212,8 @@ json::object describe_balance(const AccountView& account, uint64_t now_ms) {
 }
 
 json::object describe_account_settings() {
-  return {{"feeTier", 0},
-          {"canTrade", true},
-          {"canDeposit", true},
-          {"canWithdraw", false},
-          {"dualSidePosition", false},
-          {"multiAssetsMargin", false},
-          {"tradeGroupId", -1},
-          {"updateTime", 0}};
+  return {{"canTrade", true},           {"canDeposit", true}, {"canWithdraw", false}, {"dualSidePosition", false},
+          {"multiAssetsMargin", false}, {"tradeGroupId", -1}, {"updateTime", 0}};
 }
 
 json::object describe_account(const AccountView& account, uint64_t now_ms) {

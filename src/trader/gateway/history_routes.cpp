@@ -81,7 +81,8 @@ ApiResult<std::vector<Income>> select_incomes(const OrderStore& store, const Mar
         return is_match && page.contains(income.market, income.id, income.time_ms) ? &income : nullptr;
       });
   std::vector<RowKind> kinds;
-  const bool is_transfer = type == format_income_type(IncomeType::transfer);
+  const bool is_transfer =
+      type == format_income_type(IncomeType::transfer) || type == format_income_type(IncomeType::internal_transfer);
   if (!is_transfer) kinds.push_back(RowKind::income);
   // A write-off is an INSURANCE_CLEAR without a market.
   if (!page.market && (!type || is_transfer || type == format_income_type(IncomeType::insurance_clear)))

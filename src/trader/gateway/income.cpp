@@ -12,6 +12,8 @@ std::vector<Income> list_incomes(const TradingEvent& event) {
     incomes = {{IncomeType::realized_pnl, fill->realized_pnl, fill->market}, {fee_type, -fill->fee, fill->market}};
   } else if (const auto* funding = std::get_if<FundingEvent>(&event)) {
     incomes.push_back({IncomeType::funding_fee, funding->amount, funding->market});
+  } else if (const auto* transfer = std::get_if<TransferEvent>(&event)) {
+    incomes.push_back({IncomeType::internal_transfer, transfer->amount});
   } else if (const std::optional<Money> amount = get_cash_change(event)) {
     const bool is_write_off = std::holds_alternative<WriteOffEvent>(event);
     incomes.push_back({is_write_off ? IncomeType::insurance_clear : IncomeType::transfer, *amount});

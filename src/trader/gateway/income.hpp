@@ -5,7 +5,7 @@
 
 namespace tuvalo::gateway {
 
-TUVALO_NAMED_ENUM(IncomeType, transfer, realized_pnl, funding_fee, commission, insurance_clear)
+TUVALO_NAMED_ENUM(IncomeType, transfer, realized_pnl, funding_fee, commission, insurance_clear, internal_transfer)
 
 struct Income {
   IncomeType type = IncomeType::transfer;

@@ -150,13 +150,6 @@ ApiResult<json::value> get_leverage_brackets(const MarketQuery& query) {
   return brackets.is_array() ? brackets : json::array(1, brackets);
 }
 
-ApiResult<json::value> get_commission_rate(const MarketQuery& query) {
-  const protocol::MarketParameters& market = TUVALO_TRY(query.markets.require_symbol(query.parameters))->parameters;
-  return json::object{{"symbol", market.name},
-                      {"makerCommissionRate", exchange::format_multiple(market.maker_fee_ppm, {1, 6})},
-                      {"takerCommissionRate", exchange::format_multiple(market.taker_fee_ppm, {1, 6})}};
-}
-
 json::value get_time(const ChainConnection& chain) { return json::object{{"serverTime", chain.get_time_ms()}}; }
 
 json::object describe_status(const client::ClientStatus& status) {
@@ -199,7 +192,6 @@ void add_market_routes(Routes& routes) {
       {"GET /fapi/v1/markPriceKlines", make_market_route(list_candles)},
       {"GET /fapi/v1/indexPriceKlines", make_market_route(list_candles)},
       {"GET /fapi/v1/leverageBracket", make_market_route(get_leverage_brackets, Access::signature)},
-      {"GET /fapi/v1/commissionRate", make_market_route(get_commission_rate, Access::signature)},
       {"GET /tuvalo/v1/status", make_status_route()},
       {"GET /tuvalo/v1/prices", make_market_route(list_price_history)},
   });

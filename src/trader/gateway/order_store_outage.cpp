@@ -33,6 +33,7 @@ TradingEvent make_event(const Note& note) {
   if (note.kind == NoteKind::deposit) return DepositEvent{note.amount};
   if (note.kind == NoteKind::withdrawal) return WithdrawalEvent{note.amount};
   if (note.kind == NoteKind::write_off) return WriteOffEvent{note.amount};
+  if (note.kind == NoteKind::transfer) return TransferEvent{note.amount, note.fee};
   return FillEvent{.client_order_id = find_filled_order_id(note),
                    .market = note.market,
                    .side = note.side,

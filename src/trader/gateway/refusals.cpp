@@ -120,7 +120,8 @@ ApiError make_refusal_error(const protocol::Refusal& refusal, const Market& mark
 
 ApiError make_admission_error(AdmissionRefusal reason) {
   ErrorCode code = ErrorCode::overloaded;
-  if (reason == AdmissionRefusal::not_logged_in) code = ErrorCode::not_authorized;
+  if (reason == AdmissionRefusal::not_logged_in || reason == AdmissionRefusal::read_only_key)
+    code = ErrorCode::not_authorized;
   if (reason == AdmissionRefusal::connection_quota || reason == AdmissionRefusal::account_quota) {
     code = ErrorCode::too_many_requests;
   }

@@ -27,6 +27,8 @@ constexpr std::array csv_columns{"height",          "time_ms",       "kind",
 
 bool has_market(const protocol::Note& note) { return note.kind == NoteKind::fill || note.kind == NoteKind::funding; }
 
+bool has_fee(const protocol::Note& note) { return note.kind == NoteKind::fill || note.kind == NoteKind::transfer; }
+
 // Of a fill, before its fee.
 protocol::Money get_realized_pnl(const protocol::Note& note) { return note.amount + note.fee; }
 
@@ -91,8 +93,8 @@ TableRow make_row(const Entry& entry, const api::MarketDirectory& markets) {
     row[4] = get_name(note.side);
     row[5] = market != nullptr ? exchange::format_price(note.price, *market) : fmt::format("{} ticks", note.price);
     row[6] = market != nullptr ? exchange::format_size(note.size, *market) : fmt::format("{} lots", note.size);
-    row[7] = exchange::format_money(note.fee);
   }
+  if (has_fee(note)) row[7] = exchange::format_money(note.fee);
   row[8] = exchange::format_money(note.amount);
   row[9] = exchange::format_money(note.balance);
   row[10] = to_hex(entry.address);
@@ -138,13 +140,15 @@ json::object describe_disclosed_entry(const Entry& entry, const api::MarketDirec
   if (has_market(note)) object["market"] = note.market;
   const protocol::MarketParameters* market = find_market(note, markets);
   if (market != nullptr) object["symbol"] = market->name;
+  if (has_fee(note)) {
+    object["fee"] = note.fee.value;
+    object["fee_usd"] = exchange::format_money(note.fee);
+  }
   if (note.kind == NoteKind::fill) {
     object["side"] = get_name(note.side);
     object["fill_type"] = get_name(note.fill_type);
     object["price_ticks"] = note.price.value;
     object["size_lots"] = note.size.value;
-    object["fee"] = note.fee.value;
-    object["fee_usd"] = exchange::format_money(note.fee);
     if (market != nullptr) {
       object["price_usd"] = exchange::format_price(note.price, *market);
       object["size"] = exchange::format_size(note.size, *market);
@@ -159,10 +163,8 @@ json::object describe_disclosed_entry(const Entry& entry, const api::MarketDirec
 std::string EntryFormatter::format_entry(const Entry& entry, const api::MarketDirectory& markets) {
   const bool is_first = entry_count_++ == 0;
   if (entry.note.kind == NoteKind::funding) funding_ += entry.note.amount;
-  if (entry.note.kind == NoteKind::fill) {
-    realized_pnl_ += get_realized_pnl(entry.note);
-    fees_ += entry.note.fee;
-  }
+  if (entry.note.kind == NoteKind::fill) realized_pnl_ += get_realized_pnl(entry.note);
+  fees_ += entry.note.fee;
   if (format_ == Format::json) return (is_first ? "[\n" : ",\n") + json::serialize(describe_entry(entry, markets));
   if (format_ == Format::csv)
     return (is_first ? format_csv_header() : "") + format_csv_row(describe_entry(entry, markets));

@@ -104,6 +104,12 @@ TradeKey get_signer(const KeyFile& key_file) {
   return keys != nullptr ? TradeKey{keys->account_key, keys->get_account_id()} : std::get<TradeKey>(key_file);
 }
 
+Result<KeyFile> select_sub_account(const KeyFile& key_file, uint32_t index) {
+  if (const auto* keys = std::get_if<crypto::TraderKeys>(&key_file)) return keys->derive_sub_account(index);
+  if (index == 0) return key_file;
+  return make_error("sub-account {} needs the account's key file, but --key-file holds a trade-only key", index);
+}
+
 Result<> create_key_file(const Path& path, const KeyFile& key_file, std::string_view passphrase,
                          crypto::PassphraseCost cost) {
   Bytes payload = encode(get_secrets(key_file));

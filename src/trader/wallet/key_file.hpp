@@ -10,7 +10,7 @@ namespace tuvalo::wallet {
 
 using launch::Path;
 
-// A key that can trade for `account` while that account authorizes it, and can never withdraw.
+// A key that can trade for `account`, or only read it, while that account authorizes it. It can never move money.
 struct TradeKey {
   crypto::SigningKey key;
   crypto::AccountId account{};
@@ -20,6 +20,9 @@ using KeyFile = std::variant<crypto::TraderKeys, TradeKey>;
 
 // The account key or the trade-only key, with its account.
 TradeKey get_signer(const KeyFile& key_file);
+
+// See crypto::TraderKeys::derive_sub_account(). A trade-only key has only the `index` 0.
+[[nodiscard]] Result<KeyFile> select_sub_account(const KeyFile& key_file, uint32_t index);
 
 // Refuses an existing file. An empty `passphrase` leaves the file unencrypted.
 [[nodiscard]] Result<> create_key_file(const Path& path, const KeyFile& key_file, std::string_view passphrase = {},

@@ -57,7 +57,7 @@ double convert_to_usd(protocol::Money amount) {
 ActionKind classify_action(const protocol::Action& action, const protocol::PublicKey& signer) {
   const auto* account_action = std::get_if<protocol::AccountAction>(&action.body);
   if (account_action == nullptr) return ActionKind::registration;
-  if (std::holds_alternative<protocol::RevokeKey>(account_action->operation) &&
+  if (protocol::is_revocation(account_action->operation) &&
       crypto::derive_account_id(signer) == account_action->account)
     return ActionKind::revocation;
   return protocol::lowers_risk(account_action->operation) ? ActionKind::cancel : ActionKind::order;

@@ -22,8 +22,9 @@ struct TradeKeyQuery {
 };
 
 struct TradeKeyExpiries {
-  protocol::Height height;                           // Of the state that was read.
-  std::vector<std::optional<uint64_t>> expiries_ms;  // For each query: execution::State::get_key_expiry_ms().
+  protocol::Height height;  // Of the state that was read.
+  // For each query: execution::State::find_authorized_key().
+  std::vector<std::optional<protocol::AuthorizedKey>> keys;
 };
 
 struct CertifiedUpdate {

@@ -61,13 +61,13 @@ class ScriptedChain : public protocol::TestChain {
     }
     void read_trade_key_expiries(std::vector<TradeKeyQuery> queries,
                                  ReadHandler<std::optional<TradeKeyExpiries>> on_read) override {
-      std::vector<std::optional<uint64_t>> expiries;
+      std::vector<std::optional<protocol::AuthorizedKey>> expiries;
       for (const auto& [account, key] : queries) {
         const auto found = chain.trade_keys.find({account, key});
         expiries.emplace_back();
         if (found != chain.trade_keys.end() && found->second >= chain.loop.get_wall_time_ms())
-          expiries.back() = found->second;
-        if (crypto::derive_account_id(key) == account) expiries.back() = UINT64_MAX;
+          expiries.back() = {key, found->second, chain.key_role};
+        if (crypto::derive_account_id(key) == account) expiries.back() = {key, UINT64_MAX};
       }
       reply(std::bind_front(on_read, TradeKeyExpiries{chain.get_height(), expiries}));
     }
@@ -159,6 +159,7 @@ class ScriptedChain : public protocol::TestChain {
   std::vector<protocol::MarketView> markets{{.parameters = {.name = "BTCUSDC"}}};
   bool is_losing_batches = false;  // After pre-confirming them.
   std::map<std::pair<protocol::AccountId, protocol::PublicKey>, uint64_t> trade_keys;
+  protocol::KeyRole key_role = protocol::KeyRole::trade;  // Of all `trade_keys`.
   // These three act on the next block.
   std::vector<execution::RevokedKey> revoked_keys;
   std::vector<protocol::AccountId> deposits;

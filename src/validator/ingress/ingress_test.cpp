@@ -218,6 +218,17 @@ TEST_F(IngressTest, SignsADropStatementWithTheKeyOfItsEpoch) {
   EXPECT_THAT(request_drop(proof.info.epoch + 1).statement.accounts, IsEmpty());
 }
 
+TEST_F(IngressTest, ServesAReadOnlyKeyAndAdmitsNoneOfItsActions) {
+  trader.account = get_account_id(make_test_key(1));
+  chain.trade_keys[{trader.account, trader.key.get_public_key()}] = UINT64_MAX - 1;
+  chain.key_role = protocol::KeyRole::read_only;
+  trader.log_in();
+  trader.submit(trader.sign());
+  EXPECT_THAT(trader.collect_refusals(), ElementsAre(AdmissionRefusal::read_only_key));
+  chain.deposits.push_back(trader.account);
+  EXPECT_THAT(trader.collect<ProvenUpdates>(100ms), SizeIs(1));
+}
+
 TEST_F(IngressTest, StopsServingATradeKeyAtItsExpiry) {
   trader.account = get_account_id(make_test_key(1));
   chain.trade_keys[{trader.account, trader.key.get_public_key()}] = chain.loop.get_wall_time_ms() + 200;

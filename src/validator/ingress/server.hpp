@@ -106,8 +106,9 @@ class Server final : public Ingress, public std::enable_shared_from_this<Server>
   // Only the calling thread uses the result, so it stays valid outside the lock.
   EnvelopeOpeners& update_shard_openers();
   Handled admit_bundles(Session& session, const PreparedOrders& prepared, bool needs_promises);
-  static bool is_logged_in(const Session& session, const protocol::AccountId& account,
-                           const protocol::PublicKey& signer);
+  static std::optional<protocol::AdmissionRefusal> check_signer(const Session& session,
+                                                                const protocol::AccountId& account,
+                                                                const protocol::PublicKey& signer);
   // False in an epoch of protocol version 1, which only finishes the blocks of an earlier release.
   bool takes_orders() const { return epoch_proofs_.back().info.get_version() > protocol::last_frozen_version; }
   std::optional<protocol::AdmissionRefusal> admit(Session& session, const crypto::PlainBundlePtr& plain,
@@ -151,7 +152,7 @@ class Server final : public Ingress, public std::enable_shared_from_this<Server>
   Handled handle(Session& session, protocol::LoginRequest& request);
   void authorize_logins(Session& session, std::vector<protocol::Login> logins);
   void complete_logins(Session& session, const std::vector<protocol::Login>& logins,
-                       const std::vector<std::optional<uint64_t>>& expiries_ms);
+                       const std::vector<std::optional<protocol::AuthorizedKey>>& keys);
   void end_invalid_logins(const std::vector<execution::RevokedKey>& revoked_keys);
   Handled handle(Session& session, const protocol::UpdatesRequest& request);
   Handled handle(Session& session, const protocol::DropRequest& request);

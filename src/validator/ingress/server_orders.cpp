@@ -60,10 +60,12 @@ Server::Handled Server::admit_bundles(Session& session, const PreparedOrders& pr
   return prepared.failure ? tl::unexpected(*prepared.failure) : Handled();
 }
 
-bool Server::is_logged_in(const Session& session, const protocol::AccountId& account,
-                          const protocol::PublicKey& signer) {
+std::optional<AdmissionRefusal> Server::check_signer(const Session& session, const protocol::AccountId& account,
+                                                     const protocol::PublicKey& signer) {
   const auto login = session.logins.find(account);
-  return login != session.logins.end() && login->second.key == signer;
+  if (login == session.logins.end() || login->second.key != signer) return AdmissionRefusal::not_logged_in;
+  if (login->second.role == protocol::KeyRole::read_only) return AdmissionRefusal::read_only_key;
+  return std::nullopt;
 }
 
 std::optional<AdmissionRefusal> Server::admit(Session& session, const crypto::PlainBundlePtr& plain,
@@ -71,7 +73,7 @@ std::optional<AdmissionRefusal> Server::admit(Session& session, const crypto::Pl
                                               Instant now) {
   if (!takes_orders()) return AdmissionRefusal::stalled;
   if (!summary) return AdmissionRefusal::malformed_action;
-  if (!is_logged_in(session, summary->account, plain->bundle.signer)) return AdmissionRefusal::not_logged_in;
+  if (const auto refusal = check_signer(session, summary->account, plain->bundle.signer)) return refusal;
   update_owner(session, summary->account);
   if (const auto refusal = expiry_window_.check_expiry(summary->expiry)) return refusal;
   const size_t order_count = plain->get_slot_count();

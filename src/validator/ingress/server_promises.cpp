@@ -171,7 +171,7 @@ Server::Handled Server::promise_bundles(Session& session, PreparedOrders prepare
   for (size_t index = 0; index < orders.size(); ++index) {
     const std::optional<BundleSummary>& summary = prepared.summaries[index];
     const crypto::SignedBundle& bundle = orders[index].plain->bundle;
-    if (!summary || !is_logged_in(session, summary->account, bundle.signer) || !can_promise(bundle)) continue;
+    if (!summary || check_signer(session, summary->account, bundle.signer) || !can_promise(bundle)) continue;
     if (credits_.hold_promise(now, summary->account, summary->kind, orders[index].get_order_count())) {
       has_denial = true;
       continue;

@@ -142,7 +142,6 @@ Server::Handled Server::handle(Session& session, protocol::LoginRequest& request
 }
 
 void Server::authorize_logins(Session& session, std::vector<Login> logins) {
-  using Expiries = std::vector<std::optional<uint64_t>>;
   if (!session.is_subscribed && logins.size() == 1 && is_consensus_key(logins[0].key)) {
     sessions_.log_in_validator(session, logins[0].key);
     resume(session);
@@ -150,7 +149,10 @@ void Server::authorize_logins(Session& session, std::vector<Login> logins) {
   }
   if (session.is_subscribed) forwarder_.activate();
   if (std::ranges::all_of(logins, is_account_key)) {
-    return complete_logins(session, logins, Expiries(logins.size(), UINT64_MAX));
+    std::vector<std::optional<protocol::AuthorizedKey>> keys;
+    keys.reserve(logins.size());
+    for (const Login& login : logins) keys.emplace_back(protocol::AuthorizedKey{login.key, UINT64_MAX});
+    return complete_logins(session, logins, keys);
   }
   std::vector<TradeKeyQuery> queries;
   queries.reserve(logins.size());
@@ -162,21 +164,21 @@ void Server::authorize_logins(Session& session, std::vector<Login> logins) {
       return !is_account_key(login) && revocations_.may_have_revoked_after(login.account, keys->height);
     };
     if (std::ranges::any_of(logins, is_outdated)) return authorize_logins(open, logins);
-    complete_logins(open, logins, keys->expiries_ms);
+    complete_logins(open, logins, keys->keys);
   };
   environment_.backend.read_trade_key_expiries(std::move(queries), start_read(session, std::move(on_read)));
 }
 
 void Server::complete_logins(Session& session, const std::vector<Login>& logins,
-                             const std::vector<std::optional<uint64_t>>& expiries_ms) {
+                             const std::vector<std::optional<protocol::AuthorizedKey>>& keys) {
   protocol::LoginReply reply;
   std::vector<AccountId> accounts;
   for (size_t i = 0; i < logins.size(); ++i) {
     const Login& login = logins[i];
-    const std::optional<uint64_t>& expiry_ms = expiries_ms.at(i);
-    const bool is_authorized = expiry_ms && *expiry_ms >= certificate_->header.time_ms;
+    const std::optional<protocol::AuthorizedKey>& key = keys.at(i);
+    const bool is_authorized = key && key->expiry_time_ms >= certificate_->header.time_ms;
     if (is_authorized) {
-      sessions_.log_in(session, login.account, login.key, *expiry_ms);
+      sessions_.log_in(session, login.account, *key);
       if (session.is_subscribed && has_excess_subscriptions(*sessions_.find_account(login.account), login)) {
         return disconnect(session, {DisconnectReason::limit_exceeded,
                                     fmt::format("one key may subscribe to an account on {} connections",

@@ -27,8 +27,7 @@ std::vector<SessionId> Sessions::get_ids() const {
   return ids;
 }
 
-void Sessions::log_in(Session& session, const protocol::AccountId& account, const protocol::PublicKey& key,
-                      uint64_t expiry_time_ms) {
+void Sessions::log_in(Session& session, const protocol::AccountId& account, const protocol::AuthorizedKey& key) {
   AccountEntry& entry = accounts_[account];
   if (session.was_ever_subscribed) subscribed_accounts_.emplace(account, &entry);
   remove_holdings(session);
@@ -39,8 +38,8 @@ void Sessions::log_in(Session& session, const protocol::AccountId& account, cons
     ++login_count_;
   }
   expiries_.erase({login.expiry_time_ms, {session.id, account}});
-  if (expiry_time_ms != UINT64_MAX) expiries_.insert({expiry_time_ms, {session.id, account}});
-  login = {key, expiry_time_ms, &entry};
+  if (key.expiry_time_ms != UINT64_MAX) expiries_.insert({key.expiry_time_ms, {session.id, account}});
+  login = {key, &entry};
 }
 
 void Sessions::log_in_validator(Session& session, const protocol::PublicKey& consensus_key) {

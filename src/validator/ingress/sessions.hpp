@@ -21,9 +21,7 @@ struct AccountEntry {
   boost::container::small_vector<Session*, 1> sessions;
 };
 
-struct ActiveLogin {
-  protocol::PublicKey key{};
-  uint64_t expiry_time_ms = 0;
+struct ActiveLogin : protocol::AuthorizedKey {
   AccountEntry* account = nullptr;
 };
 
@@ -70,8 +68,7 @@ class Sessions {
   std::vector<SessionId> get_ids() const;
 
   // Replaces the session's earlier login to the same account.
-  void log_in(Session& session, const protocol::AccountId& account, const protocol::PublicKey& key,
-              uint64_t expiry_time_ms);
+  void log_in(Session& session, const protocol::AccountId& account, const protocol::AuthorizedKey& key);
   void log_out(Session& session, const protocol::AccountId& account);
   const AccountEntry* find_account(const protocol::AccountId& account) const;
   void set_subscribed(Session& session, bool is_subscribed);

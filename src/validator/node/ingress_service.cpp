@@ -69,8 +69,8 @@ void IngressService::read_trade_key_expiries(std::vector<ingress::TradeKeyQuery>
   read_state([queries = std::move(queries), on_read = std::move(on_read)](const execution::State* state) {
     if (state == nullptr) return on_read(std::nullopt);
     ingress::TradeKeyExpiries keys{state->get_height()};
-    keys.expiries_ms.reserve(queries.size());
-    for (const auto& [account, key] : queries) keys.expiries_ms.push_back(state->get_key_expiry_ms(account, key));
+    keys.keys.reserve(queries.size());
+    for (const auto& [account, key] : queries) keys.keys.push_back(state->find_authorized_key(account, key));
     on_read(std::move(keys));
   });
 }

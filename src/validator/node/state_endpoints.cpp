@@ -34,6 +34,21 @@ json::array describe_tiers(std::span<const MarginTier> margin_tiers) {
   return tiers;
 }
 
+json::array describe_fee_tiers(std::span<const FeeTier> fee_tiers) {
+  json::array tiers;
+  for (const FeeTier& tier : fee_tiers) {
+    tiers.push_back(json::object{{"min_volume_micro_usd", tier.min_volume.value},
+                                 {"maker_fee_ppm", tier.maker_fee_ppm},
+                                 {"taker_fee_ppm", tier.taker_fee_ppm}});
+  }
+  return tiers;
+}
+
+json::value describe_venue(const SetVenue& venue) {
+  if (venue == SetVenue()) return nullptr;
+  return json::object{{"operator_key", to_hex(venue.operator_key)}, {"fee_share_bps", venue.fee_share_bps}};
+}
+
 json::object describe_market(const MarketParameters& market) {
   return {{"name", market.name},
           {"tick", exchange::format_multiple(1, market.tick)},
@@ -49,7 +64,8 @@ json::object describe_market(const MarketParameters& market) {
           {"liquidation_slice_notional_micro_usd", market.liquidation_slice_notional.value},
           {"insurance_budget_micro_usd", market.insurance_budget.value},
           {"max_open_interest_micro_usd", market.max_open_interest.value},
-          {"tiers", describe_tiers(market.tiers)}};
+          {"tiers", describe_tiers(market.tiers)},
+          {"fee_tiers", describe_fee_tiers(market.fee_tiers)}};
 }
 
 json::object describe_markets(std::span<const MarketView> markets, std::span<const OraclePrice> medians) {
@@ -77,6 +93,7 @@ json::object describe_proposal(const Proposal& proposal) {
       Overloaded{
           [](const AdmitValidator& admission) { return json::object{{"admit", to_hex(admission.operator_key)}}; },
           [](const SetMarket& market) { return json::object{{"market", describe_market(market.parameters)}}; },
+          [](const SetVenue& venue) { return json::object{{"venue", describe_venue(venue)}}; },
           [](const UpgradeProtocol& upgrade) { return json::object{{"protocol_version", upgrade.version}}; },
           [](const SetMarketState& change) {
             return json::object{
@@ -88,6 +105,7 @@ json::object describe_proposal(const Proposal& proposal) {
             json::object market = describe_values(change.values);
             market["name"] = change.name;
             if (change.tiers) market["tiers"] = describe_tiers(*change.tiers);
+            if (change.fee_tiers) market["fee_tiers"] = describe_fee_tiers(*change.fee_tiers);
             return json::object{{"market", std::move(market)}};
           },
           [](const ChangeParameters& change) { return json::object{{"parameters", describe_values(change.values)}}; },
@@ -150,6 +168,7 @@ json::object describe_staking(const execution::StakingView& view) {
           {"protocol_version", view.epoch.get_version()},
           {"approved_protocol_version", view.upgrades.get_approved_version()},
           {"parameters", describe_parameters(view.parameters)},
+          {"venue", describe_venue(view.venue)},
           {"operators", std::move(operators)},
           {"proposals", std::move(proposals)},
           {"totals_micro_usd", json::object{{"genesis_stake", totals.genesis_stake.value},

@@ -4,7 +4,7 @@ import { bytesToHex, concatBytes, equalBytes, hexToBytes } from "@noble/curves/u
 import { generateMnemonic, mnemonicToSeedSync, validateMnemonic } from "@scure/bip39";
 import { wordlist } from "@scure/bip39/wordlists/english.js";
 
-import { bytes16, bytes32, decode, encode, struct, union } from "../codec.js";
+import { bytes16, bytes32, decode, encode, struct, u32, union } from "../codec.js";
 import { computeTaggedHash } from "./hash.js";
 import { SigningKey } from "./schnorr.js";
 
@@ -69,7 +69,21 @@ export function deriveKeys(phrase: string, options: { readonly bip39Passphrase?:
     throw new Error(`the phrase of ${words.length} words has the wrong length or checksum`);
   }
   if (/\P{ASCII}/u.test(passphrase)) throw new Error("the passphrase must be ASCII");
-  const seed = mnemonicToSeedSync(words.join(" "), passphrase);
+  return deriveKeysFromSeed(mnemonicToSeedSync(words.join(" "), passphrase));
+}
+
+/**
+ * The keys of an ordinary account that `keys` can always derive again. They reveal nothing of `keys`, and the chain
+ * holds no link between the two. `index` 0 is the account of `keys` itself.
+ */
+export function deriveSubAccount(keys: TraderKeys, index: number): TraderKeys {
+  if (index === 0) return keys;
+  return deriveKeysFromSeed(
+    computeTaggedHash("tuvalo/sub-account", concatBytes(keys.key.exportSecret(), encode(u32, index))),
+  );
+}
+
+function deriveKeysFromSeed(seed: Uint8Array): TraderKeys {
   const deriveSecret = (name: string) => deriveScalar(computeTaggedHash(`tuvalo/${name}-key`, seed));
   return assembleKeys(deriveSecret("account"), deriveSecret("spend"), deriveSecret("viewer"));
 }

@@ -123,6 +123,7 @@ export const AdmissionRefusal = enumeration(
   "malformed_action",
   "expired",
   "expiry_too_far",
+  "read_only_key",
 );
 export type AdmissionRefusal = Infer<typeof AdmissionRefusal>;
 

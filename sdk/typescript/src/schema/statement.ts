@@ -39,6 +39,7 @@ export const Note = struct({
     deposit: struct({}),
     withdrawal: struct({ withdrawalId: bytes16, destination: bytes32 }),
     writeOff: struct({}),
+    transfer: struct({ fee: i64 }),
   }),
 });
 export type Note = Infer<typeof Note>;

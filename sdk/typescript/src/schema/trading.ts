@@ -7,6 +7,7 @@ import {
   compact,
   enumeration,
   hashed,
+  i32,
   i64,
   list,
   option,
@@ -23,7 +24,7 @@ import type { Codec, Infer } from "../codec.js";
 export const Decimal = struct({ mantissa: i64, scale: u8 });
 export type Decimal = Infer<typeof Decimal>;
 
-const UncappedMarketParameters = struct({
+const plainMarketFields = {
   name: string,
   tick: Decimal,
   lot: Decimal,
@@ -38,36 +39,46 @@ const UncappedMarketParameters = struct({
   maxFundingRatePpm: u32,
   liquidationSliceNotional: i64,
   insuranceBudget: i64,
-});
+};
 
-export type MarketParameters = Infer<typeof UncappedMarketParameters> & {
+/** The fee rates of accounts whose `rollingVolume` is at least `minVolume`. A negative `makerFeePpm` is a rebate. */
+const FeeTier = struct({ minVolume: i64, makerFeePpm: i32, takerFeePpm: u32 });
+export type FeeTier = Infer<typeof FeeTier>;
+const FeeTiers = list(FeeTier);
+
+export type MarketParameters = Infer<ReturnType<typeof struct<typeof plainMarketFields>>> & {
   /** The most that a fill may raise the notional of all longs to, in micro-USD. Zero for no cap. */
   readonly maxOpenInterest: bigint;
+  /** Ascending. */
+  readonly feeTiers: readonly FeeTier[];
 };
 
-const openInterestMarker = 0xffff_ffff;
+/** A field that is encoded, after the `u32` `marker`, only if it is not empty. */
+function markedField<T>(marker: number, codec: Codec<T>, empty: T, isEmpty: (value: T) => boolean): Codec<T> {
+  return {
+    read(reader) {
+      if (u32.read(reader) !== marker) {
+        reader.offset -= 4;
+        return empty;
+      }
+      const value = codec.read(reader);
+      if (isEmpty(value)) throw new CodecError("an encoded maxOpenInterest is zero, or an encoded feeTiers is empty");
+      return value;
+    },
+    write(writer, value) {
+      if (isEmpty(value)) return;
+      u32.write(writer, marker);
+      codec.write(writer, value);
+    },
+  };
+}
 
-/** A `maxOpenInterest` other than zero precedes the other fields, after a `u32` that is no length of `name`. */
-export const MarketParameters: Codec<MarketParameters> = {
-  read(reader) {
-    let maxOpenInterest = 0n;
-    const start = reader.offset;
-    if (u32.read(reader) === openInterestMarker) {
-      maxOpenInterest = i64.read(reader);
-      if (maxOpenInterest === 0n) throw new CodecError("an encoded maxOpenInterest is zero");
-    } else {
-      reader.offset = start;
-    }
-    return { ...UncappedMarketParameters.read(reader), maxOpenInterest };
-  },
-  write(writer, value) {
-    if (value.maxOpenInterest !== 0n) {
-      u32.write(writer, openInterestMarker);
-      i64.write(writer, value.maxOpenInterest);
-    }
-    UncappedMarketParameters.write(writer, value);
-  },
-};
+/** Neither marker is a length of `name`. */
+export const MarketParameters: Codec<MarketParameters> = struct({
+  maxOpenInterest: markedField(0xffff_ffff, i64, 0n, (cap) => cap === 0n),
+  feeTiers: markedField(0xffff_fffe, FeeTiers, [], (tiers) => tiers.length === 0),
+  ...plainMarketFields,
+});
 
 export const Side = enumeration("buy", "sell");
 export const FillType = enumeration("maker", "taker", "liquidation", "auto_deleverage", "settlement");
@@ -131,6 +142,9 @@ export const Action = union({
   revokeKey: struct({ key: bytes32 }),
   withdraw: struct({ amount: i64, destination: bytes32 }),
   register: struct({ spendKey: bytes32, viewerKey: bytes32, possessionProof: bytes16 }),
+  transfer: struct({ amount: i64, recipient: bytes16 }),
+  authorizeReadKey: struct({ key: bytes32, expiryTimeMs: u64 }),
+  revokeKeyAndCancelOrders: struct({ key: bytes32 }),
 });
 export type Action = Infer<typeof Action>;
 
@@ -181,6 +195,8 @@ const TradingRefusal = enumeration(
   "work_limit",
   "client_order_id_too_old",
   "liquidation_pending",
+  "transfer_on_hold",
+  "unknown_recipient",
 );
 const ActionRefusal = enumeration(
   "expired",
@@ -202,6 +218,7 @@ const ActionRefusal = enumeration(
   "invalid_destination",
   "bundle_failed",
   "invalid_atomic_bundle",
+  "below_min_transfer",
 );
 const Refusal = union({ trading: struct({ reason: TradingRefusal }), action: struct({ reason: ActionRefusal }) });
 export type RefusalReason = Infer<typeof Refusal>["reason"];
@@ -254,6 +271,7 @@ export const TradingEvent = union({
   withdrawal: struct({ amount: i64 }),
   writeOff: struct({ amount: i64 }),
   marginSettings: struct({ market: u16, leverage: u16, mode: MarginMode, isolatedMargin: i64 }),
+  transfer: struct({ amount: i64, fee: i64 }),
 });
 export type TradingEvent = Infer<typeof TradingEvent>;
 
@@ -347,6 +365,8 @@ const accountViewFields = {
   available: i64,
   positions: list(PositionView),
   openOrders: list(struct({ order: PlaceOrder, filledSize: i64 })),
+  rollingVolume: i64,
+  keys: list(struct({ key: bytes32, expiryTimeMs: u64, role: enumeration("trade", "read_only") })),
 };
 export const AccountView = struct(accountViewFields);
 

@@ -238,13 +238,16 @@ class OrderApplier final : public ActionExecutor {
 
   ActionResult apply_operation(AccountIndex index, const AccountOperation& operation, bool keeps_hashed_ids) {
     Account& account = state_.accounts[index];
-    return std::visit(Overloaded{[&](const TradingAction& action) {
-                                   return to_action_result(exchange_.apply(index, action, keeps_hashed_ids));
-                                 },
-                                 [&](const AuthorizeKey& request) { return authorize_key(account, request); },
-                                 [&](const RevokeKey& request) { return revoke_key(account, request); },
-                                 [&](const Withdraw& request) { return withdraw(index, request); }},
-                      operation);
+    return std::visit(
+        Overloaded{[&](const TradingAction& action) {
+                     return to_action_result(exchange_.apply(index, action, keeps_hashed_ids));
+                   },
+                   [&](const AuthorizeKey& request) { return authorize_key(account, request); },
+                   [&](const RevokeKey& request) { return revoke_key(account, request); },
+                   [&](const Withdraw& request) { return withdraw(index, request); },
+                   // exists_in_version_3() rejects the others.
+                   [](const auto&) -> ActionResult { return tl::unexpected(ActionRefusal::malformed_action); }},
+        operation);
   }
 
   ActionResult authorize_key(Account& account, const AuthorizeKey& request) {

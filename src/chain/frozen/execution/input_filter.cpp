@@ -17,7 +17,7 @@ static_assert(field_count<Action, Expiry, Register, AccountAction, StreamPositio
 static_assert(field_count<PlaceOrder, CancelOrder, ModifyOrder, AmendOrder, CancelAll, SetDeadManSwitch, SetLeverage,
                           SetMarginMode, TransferIsolatedMargin> == 32);
 static_assert(field_count<OracleReport, Deposit, OperatorRequest, ValidatorDescriptor, MarketParameters, MarginTier,
-                          ChainParameters, SetMarketState, ChangeMarket> == 47);
+                          ChainParameters, SetMarketState, ChangeMarket> == 49);
 
 }  // namespace
 
@@ -34,8 +34,9 @@ bool exists_in_version_3(const Record& record) {
   if (request == nullptr) return record.index() < 6;
   const auto* vote = std::get_if<CastVote>(&request->operation);
   if (vote == nullptr) return request->operation.index() < 10;
+  if (const auto* change = std::get_if<ChangeMarket>(&vote->proposal)) return !change->fee_tiers;
   const auto* market = std::get_if<SetMarket>(&vote->proposal);
-  return market != nullptr ? market->parameters.max_open_interest.value == 0 : vote->proposal.index() < 7;
+  return market != nullptr ? !market->parameters.needs_version_4() : vote->proposal.index() < 7;
 }
 
 }  // namespace tuvalo::frozen

@@ -58,6 +58,7 @@ Result<> check_proposal(const Staking& staking, const exchange::Exchange& exchan
                    return make_error("settlement_price is {}, expected 0 for the state {}",
                                      change.settlement_price.value, get_name(change.state));
                  },
+                 [](const SetVenue&) { return Result<>(); },  // exists_in_version_3() rejects it.
                  [](const ChangeParameters&) { return Result<>(); },
                  [&](const ChangeMarket& change) {
                    return find_listed_market(exchange, change.name) ? Result<>() : check_market_capacity(exchange);

@@ -1,0 +1,28 @@
+// Trading fees by rolling volume. In every trade the two fees sum to at least zero, whichever tiers the parties have.
+#pragma once
+
+#include "exchange/state.hpp"
+
+namespace tuvalo::exchange {
+
+[[nodiscard]] Result<> validate_fee_tiers(const protocol::MarketParameters& parameters);
+
+// With the trades of the current block.
+inline Money get_rolling_volume(const State& state, AccountIndex account) {
+  return Money(account < state.volumes.size() ? state.volumes[account].get_sum(state.time_ms) : 0);
+}
+
+// The rates that `account` pays throughout the current block.
+inline protocol::FeeTier get_fee_rates(const State& state, const Market& market, AccountIndex account) {
+  const bool has_volume = !market.parameters.fee_tiers.empty() && account < state.volumes.size();
+  return market.parameters.get_fee_rates(
+      Money(has_volume ? state.volumes[account].get_sum_before_block(state.time_ms, state.block_count) : 0));
+}
+
+void add_volume(State& state, AccountIndex account, Wide notional);
+
+// One entry for each account whose rolling volume is not zero.
+void encode_volumes(Encoder& encoder, const State& state);
+void decode_volumes(Decoder& decoder, State& state);
+
+}  // namespace tuvalo::exchange
