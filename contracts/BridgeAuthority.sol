@@ -13,7 +13,8 @@ abstract contract BridgeAuthority {
         Checkpoint,
         Handover,
         Lock,
-        Recovery
+        Recovery,
+        Hold
     }
 
     struct Handover {
@@ -24,12 +25,17 @@ abstract contract BridgeAuthority {
     uint256 private constant BASIS_POINTS = 10_000;
 
     bytes32 public immutable tuvaloChainId;
+    uint32 public immutable disputeSeconds;
     uint32 public immutable handoverSeconds;
     uint16 public immutable lockStakeBps;
 
     /// @notice Each recovery increments it, which voids every earlier statement.
     uint64 public generation;
     bool public isLocked;
+    /// @notice No withdrawal is paid and no set is activated before this time.
+    uint64 public holdEndTime;
+    /// @notice Of all generations. Each hold signs it, so no signature counts twice.
+    uint32 public holdCount;
     /// @notice The first epoch of each set.
     uint32 public signingEpoch;
     uint32 public governingEpoch;
@@ -42,9 +48,11 @@ abstract contract BridgeAuthority {
     event HandoverSubmitted(uint32 indexed epoch, Validator[] set, uint64 activationTime);
     event SetActivated(uint32 indexed epoch, bytes32 setHash);
     event Locked(uint64 generation);
+    event Held(uint64 endTime);
     event Recovered(uint64 generation, uint32 epoch, Validator[] set);
 
     error BridgeLocked();
+    error BridgeHeld(uint64 endTime);
     error UnknownValidatorSet(bytes32 setHash);
     error InsufficientStake(uint256 signedStake, uint256 totalStake);
     error StaleEpoch(uint32 epoch, uint32 currentEpoch);
@@ -56,8 +64,21 @@ abstract contract BridgeAuthority {
         _;
     }
 
-    constructor(bytes32 chainId, uint32 delaySeconds, uint16 stakeBps, uint32 epoch, Validator[] memory set) {
+    modifier whenNotHeld() {
+        require(block.timestamp >= holdEndTime, BridgeHeld(holdEndTime));
+        _;
+    }
+
+    constructor(
+        bytes32 chainId,
+        uint32 disputePeriod,
+        uint32 delaySeconds,
+        uint16 stakeBps,
+        uint32 epoch,
+        Validator[] memory set
+    ) {
         tuvaloChainId = chainId;
+        disputeSeconds = disputePeriod;
         handoverSeconds = delaySeconds;
         lockStakeBps = stakeBps;
         // The logs then hold the members of every set, which each signed call needs.
@@ -83,7 +104,7 @@ abstract contract BridgeAuthority {
     }
 
     /// @notice Makes the set of a handover the governing set, once `handoverSeconds` have passed.
-    function activateSet(uint32 epoch) external whenUnlocked {
+    function activateSet(uint32 epoch) external whenUnlocked whenNotHeld {
         require(epoch > governingEpoch, StaleEpoch(epoch, governingEpoch));
         Handover memory handover = handovers[generation][epoch];
         require(handover.activationTime != 0, UnknownHandover(epoch));
@@ -92,23 +113,20 @@ abstract contract BridgeAuthority {
         emit SetActivated(epoch, handover.setHash);
     }
 
-    /// @notice Stops the bridge until a recovery. It takes `lockStakeBps` of the governing set or of any later set.
-    /// @dev A replaced signing set can still lock, because the handover that replaced it may be forged.
+    /// @notice Stops the bridge until a recovery.
     function lock(Validator[] calldata signers, Signature[] calldata signatures) external whenUnlocked {
-        bytes32 setHash = signers.computeHash();
-        require(
-            setHash == governingSetHash || _lastEpochs[generation][setHash] > governingEpoch,
-            UnknownValidatorSet(setHash)
-        );
-        uint256 signedStake = signers.sumSignedStake(
-            _hashStatement(StatementKind.Lock, ""),
-            signatures,
-            KeyKind.Either
-        );
-        uint256 totalStake = signers.sumStake();
-        require(signedStake * BASIS_POINTS >= totalStake * lockStakeBps, InsufficientStake(signedStake, totalStake));
+        _requireLockStake(_hashStatement(StatementKind.Lock, ""), signers, signatures);
         isLocked = true;
         emit Locked(generation);
+    }
+
+    /// @notice Delays payments and activations for one dispute period from now. It ends by itself, so a validator can
+    /// sign it on mere doubt. It takes the same stake as a lock.
+    function hold(Validator[] calldata signers, Signature[] calldata signatures) external whenUnlocked {
+        _requireLockStake(_hashStatement(StatementKind.Hold, abi.encode(holdCount)), signers, signatures);
+        ++holdCount;
+        holdEndTime = uint64(block.timestamp) + disputeSeconds;
+        emit Held(holdEndTime);
     }
 
     /// @dev `terms` is the rest of the statement that the governing set's operator keys have signed.
@@ -128,6 +146,7 @@ abstract contract BridgeAuthority {
             signatures
         );
         isLocked = false;
+        holdEndTime = 0;
         emit Recovered(++generation, epoch, nextSet);
         _installSet(epoch, nextSet);
     }
@@ -145,6 +164,23 @@ abstract contract BridgeAuthority {
         signingEpoch = governingEpoch = epoch;
         signingSetHash = governingSetHash = set.validate();
         emit SetActivated(epoch, governingSetHash);
+    }
+
+    /// @dev It takes `lockStakeBps` of the governing set or of any later set. A replaced signing set still counts,
+    /// because the handover that replaced it may be forged.
+    function _requireLockStake(
+        bytes32 message,
+        Validator[] calldata signers,
+        Signature[] calldata signatures
+    ) private view {
+        bytes32 setHash = signers.computeHash();
+        require(
+            setHash == governingSetHash || _lastEpochs[generation][setHash] > governingEpoch,
+            UnknownValidatorSet(setHash)
+        );
+        uint256 signedStake = signers.sumSignedStake(message, signatures, KeyKind.Either);
+        uint256 totalStake = signers.sumStake();
+        require(signedStake * BASIS_POINTS >= totalStake * lockStakeBps, InsufficientStake(signedStake, totalStake));
     }
 
     function _requireQuorum(

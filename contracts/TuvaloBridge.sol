@@ -41,6 +41,7 @@ struct BridgeSummary {
     uint64 depositCount;
     uint64 checkpointCount;
     uint128 totalPaid;
+    uint32 holdCount;
 }
 
 /// @notice Holds the collateral of a Tuvalo chain. It has no owner and cannot be upgraded. See docs/bridge.md.
@@ -62,7 +63,6 @@ contract TuvaloBridge is BridgeAuthority, ReentrancyGuard {
     uint64 public constant MAX_DEPOSIT = 2 ** 52;
 
     IERC20Metadata public immutable token;
-    uint32 public immutable disputeSeconds;
     uint64 public immutable relayFee;
     uint64 public immutable firstDepositId;
 
@@ -97,6 +97,7 @@ contract TuvaloBridge is BridgeAuthority, ReentrancyGuard {
     )
         BridgeAuthority(
             configuration.tuvaloChainId,
+            configuration.disputeSeconds,
             configuration.handoverSeconds,
             configuration.lockStakeBps,
             epoch,
@@ -111,7 +112,6 @@ contract TuvaloBridge is BridgeAuthority, ReentrancyGuard {
             InvalidConfiguration("lockStakeBps")
         );
         token = configuration.token;
-        disputeSeconds = configuration.disputeSeconds;
         relayFee = configuration.relayFee;
         nextDepositId = firstDepositId = configuration.firstDepositId;
         _setLimits(configuration.hourlyLimit, configuration.dailyLimit);
@@ -158,7 +158,7 @@ contract TuvaloBridge is BridgeAuthority, ReentrancyGuard {
         uint64 withdrawalCount,
         bytes32 withdrawalRoot,
         Withdrawal[] calldata withdrawals
-    ) external whenUnlocked nonReentrant returns (uint256 totalAmount) {
+    ) external whenUnlocked whenNotHeld nonReentrant returns (uint256 totalAmount) {
         uint64 payoutTime = payoutTimes[generation][withdrawalRoot];
         require(payoutTime != 0, UnknownCheckpoint(withdrawalRoot));
         require(block.timestamp >= payoutTime, DisputePeriodOpen(payoutTime));
@@ -214,7 +214,8 @@ contract TuvaloBridge is BridgeAuthority, ReentrancyGuard {
                 governingEpoch: governingEpoch,
                 depositCount: nextDepositId - firstDepositId,
                 checkpointCount: _checkpointCount,
-                totalPaid: _totalPaid
+                totalPaid: _totalPaid,
+                holdCount: holdCount
             });
     }
 

@@ -244,6 +244,35 @@ test("a lock needs its share of stake", async () => {
   assert.equal(await bridge.contract.read("isLocked"), true);
 });
 
+test("a hold delays payments and activations by one dispute period, and nothing else", async () => {
+  const bridge = await deployFundedBridge({ lockStakeBps: 1_001 });
+  const checkpoint = await submitPayableCheckpoint(bridge, [makeWithdrawal(0, usd)]);
+  const nextSet = new ValidatorSet(stakes, "second");
+  await bridge.submitHandover(set, 2, nextSet);
+  await evm.advanceTime(handoverSeconds);
+  await assert.rejects(bridge.hold(set, { signerIndexes: [0] }), /InsufficientStake/);
+  await assert.rejects(bridge.hold(thiefSet), /UnknownValidatorSet/);
+  await bridge.hold(set, { signerIndexes: [1] });
+  await assert.rejects(bridge.hold(set, { holdCount: 0 }), /InvalidSignature/);
+
+  await evm.advanceTime(disputeSeconds - 60);
+  await assert.rejects(bridge.pay(checkpoint), /BridgeHeld/);
+  await assert.rejects(bridge.contract.send("activateSet", 2), /BridgeHeld/);
+  await bridge.contract.send("deposit", accountId, usd);
+  await bridge.submitCheckpoint(nextSet, makeCheckpoint([makeWithdrawal(1, usd)]));
+  await evm.advanceTime(60);
+  await bridge.pay(checkpoint);
+  await bridge.contract.send("activateSet", 2);
+  assert.equal(await bridge.getBalance(checkpoint.withdrawals[0].recipient), usd);
+});
+
+test("a recovery ends a hold", async () => {
+  const bridge = await deployFundedBridge();
+  await bridge.hold(set);
+  await bridge.recover(set, 2, set);
+  assert.equal(await bridge.contract.read("holdEndTime"), 0n);
+});
+
 test("a forged handover does not stop the replaced signing set from locking", async () => {
   const bridge = await deployFundedBridge();
   const nextSet = new ValidatorSet(stakes, "second");

@@ -8,7 +8,7 @@ export const usd = 1_000_000n;
 export const accountId = "tuvalo1vvn2djx4rqk8m59qyawts2sfnv7re7h4";
 export const disputeSeconds = 900;
 export const handoverSeconds = 86_400;
-const statementKinds = ["checkpoint", "handover", "lock", "recovery"];
+const statementKinds = ["checkpoint", "handover", "lock", "recovery", "hold"];
 
 const encodeWords = (types, ...values) => encodeAbiParameters(parseAbiParameters(types), values);
 const hashTagged = (tag, ...parts) => toHex(computeTaggedHash(tag, hexToBytes(concat(parts))));
@@ -116,6 +116,11 @@ export class TestBridge {
 
   async lock(set, options = {}) {
     return this.contract.send("lock", ...(await this.sign(set, "lock", "0x", options)));
+  }
+
+  async hold(set, options = {}) {
+    const body = encodeWords("uint32", options.holdCount ?? (await this.contract.read("holdCount")));
+    return this.contract.send("hold", ...(await this.sign(set, "hold", body, options)));
   }
 
   async recover(set, epoch, nextSet, options = {}) {

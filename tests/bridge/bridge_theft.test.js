@@ -72,6 +72,48 @@ async function checkForgedCheckpoint(bridged, thief, stolenSet) {
   });
 }
 
+/** Resolves once the contract has been held past the time at which `checkpoint` became payable. */
+async function waitForRenewedHold(bridged, { root }) {
+  const { contract, client } = bridged;
+  const payoutTime = await contract.read("payoutTimes", await contract.read("generation"), root);
+  await waitUntil("it is held after the dispute period", async () => {
+    const { timestamp } = await client.getBlock();
+    return timestamp > payoutTime && (await contract.read("holdEndTime")) > timestamp + BigInt(disputeSeconds / 2);
+  });
+}
+
+async function whileStopped(validators, action) {
+  for (const { pid } of validators) process.kill(pid, "SIGSTOP");
+  try {
+    await action();
+  } finally {
+    for (const { pid } of validators) process.kill(pid, "SIGCONT");
+  }
+}
+
+async function checkStoppedValidators(bridged, thief, stolenSet) {
+  const forged = makeCheckpoint([0, 1, 2, 3, 4].map((number) => makeWithdrawal(number, 1_000n * usd)));
+  await whileStopped(bridged.validators, async () => {
+    await thief.submitCheckpoint(stolenSet, forged, thiefOptions);
+    await waitForRenewedHold(bridged, forged);
+    await assert.rejects(thief.pay(forged), /BridgeHeld/);
+    assert.equal(await bridged.contract.read("isLocked"), false);
+  });
+  await waitForLock(bridged, /never made checkpoint/);
+  await recover(bridged, "recovery-after-a-halt");
+  assert.equal(await bridged.getTokenBalance(forged.withdrawals[0].recipient), 0n);
+}
+
+async function checkAbsentValidator(bridged) {
+  const balance = await bridged.getTokenBalance(recipient);
+  await whileStopped(bridged.validators.slice(3), async () => {
+    await bridged.withdraw(0, 20, recipient);
+    await bridged.waitForBridges("it is held", (status) => status.is_held, bridged.bridges.slice(0, 1));
+  });
+  await waitUntil("it is paid", async () => (await bridged.getTokenBalance(recipient)) > balance);
+  assert.equal(await bridged.contract.read("isLocked"), false);
+}
+
 async function checkForgedHandover(bridged, thief, stolenSet) {
   await thief.submitHandover(stolenSet, 1_000, new ValidatorSet([1], "thief"), thiefOptions);
   await waitForLock(bridged, /handover to epoch 1000/);
@@ -127,6 +169,8 @@ test("stolen consensus keys take nothing", async (context) => {
   const bridged = await BridgedDevnet.start(context, "--dispute-seconds", disputeSeconds, "--handover-seconds", 3_600);
   const [thief, stolenSet] = [makeThiefClient(bridged), await stealKeys(bridged)];
   await context.test("by a checkpoint", () => checkForgedCheckpoint(bridged, thief, stolenSet));
+  await context.test("while the validators are stopped", () => checkStoppedValidators(bridged, thief, stolenSet));
+  await context.test("and an absent validator only delays a withdrawal", () => checkAbsentValidator(bridged));
   await context.test("by a handover", () => checkForgedHandover(bridged, thief, stolenSet));
   await context.test("while operator keys have locked the contract", () => checkOperatorLock(bridged));
   await context.test("and neither does a reorganization of final blocks", () => checkReplacedFinalDeposit(bridged));

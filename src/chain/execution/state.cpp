@@ -66,6 +66,9 @@ BridgeView State::get_bridge_view(const BridgeRequest& request) const {
   view.chain_id = data.chain_id;
   view.height = data.cursor.height;
   view.last_deposit_id = data.deposits.get_last_credited_id();
+  for (const auto& [id, entry] : data.operators.staking.get_operators()) {
+    if (entry.status == ValidatorStatus::left) view.resigned_keys.push_back(entry.descriptor.consensus_key);
+  }
   for (const Deposit& deposit : request.deposits) {
     const bool is_match = data.deposits.matches_credited(deposit).value_or(false);
     view.deposit_statuses.push_back(!data.deposits.is_credited(deposit.id) ? DepositStatus::uncredited

@@ -18,7 +18,7 @@ constexpr std::string_view payment_signature =
 std::string make_function_signature(StatementKind kind) {
   const std::array prefixes{std::string("submitCheckpoint(uint64,bytes32,"),
                             fmt::format("submitHandover(uint32,{},", set_type), std::string("lock("),
-                            fmt::format("recover(uint32,{},uint64,uint64,uint64,", set_type)};
+                            fmt::format("recover(uint32,{},uint64,uint64,uint64,", set_type), std::string("hold(")};
   return fmt::format("{}{},(uint16,bytes32,uint256)[])", prefixes.at(static_cast<size_t>(kind)), set_type);
 }
 
@@ -34,6 +34,7 @@ AbiValue encode_set(const BridgeSet& set) {
 // A message has the hash of a set as its `subject`, and a call the set itself.
 std::vector<AbiValue> encode_terms(const Statement& statement, const AbiValue& subject) {
   if (statement.kind == StatementKind::lock) return {};
+  if (statement.kind == StatementKind::hold) return {encode_uint(statement.number)};
   if (statement.kind != StatementKind::recovery) return {encode_uint(statement.number), subject};
   return {encode_uint(statement.number), subject, encode_uint(statement.limits.hourly_micro_usd),
           encode_uint(statement.limits.daily_micro_usd), encode_uint(statement.expiry_time_s)};
@@ -44,7 +45,7 @@ const protocol::Signature* find_signature(StatementKind kind, const execution::B
   const auto by_consensus_key = signatures.find(member.consensus_key);
   if (kind != StatementKind::recovery && by_consensus_key != signatures.end()) return &by_consensus_key->second;
   const auto by_operator_key = signatures.find(member.operator_key);
-  const bool takes_operator_key = kind == StatementKind::recovery || kind == StatementKind::lock;
+  const bool takes_operator_key = kind == StatementKind::recovery || is_veto(kind);
   return takes_operator_key && by_operator_key != signatures.end() ? &by_operator_key->second : nullptr;
 }
 
@@ -64,7 +65,7 @@ Result<Bytes> encode_signed_call(const Statement& statement, const BridgeSet& ne
                                  const Signatures& signatures, uint64_t lock_stake_bps) {
   Wide total_stake = 0;
   for (const execution::BridgeMember& member : signers) total_stake += member.stake.value;
-  const Wide required_stake = statement.kind == StatementKind::lock
+  const Wide required_stake = is_veto(statement.kind)
                                   ? (total_stake * lock_stake_bps + basis_points - 1) / basis_points
                                   : 2 * total_stake / 3 + 1;
   Wide signed_stake = 0;
@@ -80,9 +81,11 @@ Result<Bytes> encode_signed_call(const Statement& statement, const BridgeSet& ne
     return make_error("the {} has signatures of {} micro-USD of stake, expected {}", get_name(statement.kind),
                       signed_stake, required_stake);
   }
-  std::vector<AbiValue> arguments =
-      encode_terms(statement, statement.kind == StatementKind::checkpoint ? encode_fixed_bytes(statement.hash)
-                                                                          : encode_set(next_set));
+  std::vector<AbiValue> arguments;
+  if (!is_veto(statement.kind)) {
+    arguments = encode_terms(statement, statement.kind == StatementKind::checkpoint ? encode_fixed_bytes(statement.hash)
+                                                                                    : encode_set(next_set));
+  }
   arguments.push_back(encode_set(signers));
   arguments.push_back(encode_array(entries));
   return encode_call(make_function_signature(statement.kind), arguments);

@@ -18,7 +18,10 @@ struct ContractIdentity {
   evm::Address address{};
 };
 
-TUVALO_NAMED_ENUM(StatementKind, checkpoint, handover, lock, recovery)
+TUVALO_NAMED_ENUM(StatementKind, checkpoint, handover, lock, recovery, hold)
+
+// Whether it only stops the contract, which `lock_stake_bps` of any of its sets can do with either key.
+constexpr bool is_veto(StatementKind kind) { return kind == StatementKind::lock || kind == StatementKind::hold; }
 
 struct Limits {
   uint64_t hourly_micro_usd = 0;
@@ -30,7 +33,7 @@ struct Limits {
 struct Statement {
   StatementKind kind = StatementKind::lock;
   uint64_t generation = 0;
-  uint64_t number = 0;  // a checkpoint's leaf count, or a set's first epoch
+  uint64_t number = 0;  // a checkpoint's leaf count, a set's first epoch, or the count of earlier holds
   Hash hash{};          // a checkpoint's root, or a set's hash
   Limits limits;        // of a recovery
   uint64_t expiry_time_s = 0;

@@ -34,7 +34,7 @@ Result<protocol::Deposit> read_deposit(uint64_t id, const AbiReader& data) {
                            protocol::Money(static_cast<int64_t>(TUVALO_TRY(data.read_uint(2))))};
 }
 
-std::array<uint64_t, 7> list_counters(const ContractHistory& history) {
+std::array<uint64_t, 8> list_counters(const ContractHistory& history) {
   // No summary has this epoch, so a history without the constructor's log matches none.
   const bool has_set = !history.sets.empty();
   return {history.generation,
@@ -43,7 +43,8 @@ std::array<uint64_t, 7> list_counters(const ContractHistory& history) {
           has_set ? history.sets.begin()->first.value : UINT64_MAX,
           history.deposits.size(),
           history.checkpoint_count,
-          history.total_paid_micro_usd};
+          history.total_paid_micro_usd,
+ history.hold_count};
 }
 
 }  // namespace
@@ -73,10 +74,14 @@ Result<> ContractHistory::apply_log(const Log& log) {
     sets.erase(sets.begin(), sets.lower_bound(Epoch(topic_number)));
   } else if (is_event("Locked(uint64)")) {
     is_locked = true;
+  } else if (is_event("Held(uint64)")) {
+    hold_end_time_s = TUVALO_TRY(data.read_uint(0));
+    ++hold_count;
   } else if (is_event("Recovered(uint64,uint32,(bytes32,bytes32,uint64)[])")) {
     generation = TUVALO_TRY(data.read_uint(0));
     sets = {{Epoch(TUVALO_TRY(data.read_uint(1))), InstalledSet{TUVALO_TRY(read_set(data, 2))}}};
     is_locked = false;
+    hold_end_time_s = 0;
     checkpoints.clear();
     earlier_generations_deposit_count = deposits.size();
   }

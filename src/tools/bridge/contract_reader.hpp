@@ -31,6 +31,8 @@ struct ContractHistory {
   uint64_t next_block = 0;
   uint64_t generation = 0;
   bool is_locked = false;
+  uint64_t hold_end_time_s = 0;
+  uint64_t hold_count = 0;  // of all generations
   // Of this generation. The first is the governing set, and the last the signing set.
   std::map<Epoch, InstalledSet> sets;
   std::vector<Checkpoint> checkpoints;  // of this generation
@@ -53,8 +55,8 @@ struct ContractSummary {
   uint64_t hourly_limit_micro_usd = 0;
   uint64_t available_micro_usd = 0;
   uint64_t balance_micro_usd = 0;
-  // The generation, the lock, both epochs, the deposit and checkpoint counts and the total paid.
-  std::array<uint64_t, 7> counters{};
+  // The generation, the lock, both epochs, the deposit and checkpoint counts, the total paid and the hold count.
+  std::array<uint64_t, 8> counters{};
 };
 
 struct ContractState {
@@ -65,6 +67,7 @@ struct ContractState {
   std::optional<std::pair<Epoch, InstalledSet>> final_governing_set;
   uint64_t scan_number = 0;  // States with equal numbers agree on their common final deposits.
 
+  bool is_held() const { return head.time_s < history.hold_end_time_s; }
   const BridgeSet& get_signing_set() const { return history.sets.rbegin()->second.members; }
 };
 using ContractStatePtr = std::shared_ptr<const ContractState>;

@@ -26,10 +26,11 @@ net::HttpResponse describe_status(const SharedState& shared) {
   const Observations& observations = shared.observations;
   json::array problems;
   for (const auto& [activity, cause] : shared.problems) problems.emplace_back(activity);
-  json::object body{{"is_ready", observations.contract != nullptr},
+  json::object body{{"is_ready", observations.has_validator_state},
+{"hold_reason", observations.hold_reason ? json::value(*observations.hold_reason) : nullptr},
                     {"problems", std::move(problems)},
                     {"relayer_address", evm::format_data(shared.evm_key.get_address())}};
-  if (!observations.contract) return make_json_response(body);
+  if (!observations.has_validator_state) return make_json_response(body);
   const ContractState& contract = *observations.contract;
   body.insert({{"chain_id", to_hex(contract.summary.identity.chain_id)},
                {"evm_chain_id", contract.summary.identity.evm_chain_id},
@@ -37,6 +38,7 @@ net::HttpResponse describe_status(const SharedState& shared) {
                {"evm_block", contract.head.number},
                {"evm_time_s", contract.head.time_s},
                {"is_locked", contract.history.is_locked},
+               {"is_held", contract.is_held()},
                {"alarm", observations.alarm ? json::value(*observations.alarm) : nullptr},
                {"generation", contract.history.generation},
                {"chain_set_epoch", observations.sets.rbegin()->first.value},
@@ -59,7 +61,7 @@ std::pair<std::string_view, Bytes> find_next_step(const SharedState& shared, uin
   if (observations.get_unpaid_amount(index) == 0) return {"paid", {}};
   if (contract.history.is_locked) return {"locked", {}};
   if (!checkpoint) return {"waiting_for_checkpoint", shared.checkpoint_call};
-  if (contract.head.time_s < checkpoint->payout_time_s) return {"in_dispute", {}};
+  if (contract.head.time_s < checkpoint->payout_time_s || contract.is_held()) return {"in_dispute", {}};
   const ProvenWithdrawal proven = observations.log.prove_withdrawal(index, checkpoint->withdrawal_count);
   return {"payable", encode_payment_call(checkpoint->root, {&proven, 1})};
 }
@@ -74,6 +76,7 @@ HttpResult describe_withdrawal(const SharedState& shared, std::string_view id_te
   const protocol::WithdrawalAuthorization& authorization = observations.log.get_authorizations()[index];
   const std::optional<Checkpoint> checkpoint = observations.find_checkpoint(index);
   const auto [state, call_data] = find_next_step(shared, index, checkpoint);
+  const uint64_t hold_end_time_s = observations.contract->history.hold_end_time_s;
   const Payment payment = observations.contract->history.get_payment(observations.log.get_leaf(index));
   return make_json_response(
       {{"id", to_hex(*id)},
@@ -83,7 +86,7 @@ HttpResult describe_withdrawal(const SharedState& shared, std::string_view id_te
        {"recipient", evm::format_data(protocol::get_evm_address(authorization.destination))},
        {"evm_block", observations.contract->head.number},
        {"has_failed_transfer", payment.has_failed_transfer},
-       {"payout_time_s", checkpoint ? json::value(checkpoint->payout_time_s) : nullptr},
+       {"payout_time_s", checkpoint ? json::value(std::max(checkpoint->payout_time_s, hold_end_time_s)) : nullptr},
        {"call_data", call_data.empty() ? json::value() : json::value(evm::format_data(call_data))}});
 }
 
@@ -115,7 +118,7 @@ HttpResult route_request(SharedState& shared, const net::HttpRequest& request) {
   if (is_page) return serve_withdrawals(shared.observations, request);
   if (request.method != "GET" || !request.path.starts_with(withdrawal_path_prefix))
     return make_http_error(404, "a bridge process has no such endpoint");
-  if (!shared.observations.contract) return make_http_error(503, "this process has not read both chains yet");
+  if (!shared.observations.has_validator_state) return make_http_error(503, "this process has not read both chains yet");
   return describe_withdrawal(shared, std::string_view(request.path).substr(withdrawal_path_prefix.size()));
 }
 

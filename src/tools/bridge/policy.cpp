@@ -4,7 +4,6 @@ namespace tuvalo::bridge {
 namespace {
 
 constexpr size_t max_batch_count = 100;
-constexpr const char* deficit_suspicion = "the chain has credited more than the contract received";
 
 // Of those whose dispute period ends by `max_payout_time_s`.
 std::optional<Checkpoint> find_largest_checkpoint(const Observations& observations, uint64_t max_payout_time_s) {
@@ -35,7 +34,7 @@ void add_set_tasks(const Observations& observations, std::vector<RelayTask>& tas
                                 compute_set_hash(members)};
       tasks.push_back({fmt::format("the handover to epoch {}", epoch), statement, members});
     } else if (handover != installed.end() && handover != installed.begin() && handover->second.members == members &&
-               handover->second.activation_time_s <= contract.head.time_s) {
+               handover->second.activation_time_s <= contract.head.time_s && !contract.is_held()) {
       tasks.push_back(
           {.name = fmt::format("the activation of epoch {}", epoch), .call_data = encode_activation_call(epoch)});
     }
@@ -57,7 +56,7 @@ RelayTask make_payment_task(const Observations& observations, const Checkpoint& 
 void add_payment_tasks(const Observations& observations, std::vector<RelayTask>& tasks) {
   const ContractState& contract = *observations.contract;
   const std::optional<Checkpoint> checkpoint = find_largest_checkpoint(observations, contract.head.time_s);
-  if (!checkpoint) return;
+  if (!checkpoint || contract.is_held()) return;
   std::vector<uint64_t> new_indexes;
   std::vector<uint64_t> refused_indexes;
   uint64_t available = contract.summary.available_micro_usd;
@@ -97,6 +96,13 @@ void add_checkpoint_task(const Observations& observations, Duration interval, st
   tasks.push_back(std::move(task));
 }
 
+// A hold is renewed when half of it is left.
+bool is_hold_due(const Observations& observations) {
+  const ContractState& contract = *observations.contract;
+  return (observations.alarm || observations.hold_reason) &&
+         contract.history.hold_end_time_s <= contract.head.time_s + contract.summary.dispute_s / 2;
+}
+
 }  // namespace
 
 bool Observations::is_genuine(const Checkpoint& checkpoint) const {
@@ -127,6 +133,14 @@ Result<> check_statement(const Observations& observations, const Statement& stat
     return make_error("the generation is {}, expected {}", statement.generation, generation);
   if (statement.kind == StatementKind::lock)
     return observations.alarm ? Result<>() : make_error("this process sees no reason to lock");
+  if (statement.kind == StatementKind::hold) {
+    const uint64_t hold_count = observations.contract->history.hold_count;
+    if (statement.number != hold_count)
+      return make_error("the hold count is {}, expected {}", statement.number, hold_count);
+    return observations.alarm || observations.hold_reason ? Result<>()
+                                                          : make_error("this process sees no reason to hold");
+  }
+  if (!observations.has_validator_state) return make_error("this process has not read its validator's state yet");
   if (observations.alarm) return make_error("this process locks the contract: {}", *observations.alarm);
   if (statement.kind == StatementKind::checkpoint) {
     if (observations.deficit_micro_usd > 0)
@@ -139,62 +153,17 @@ Result<> check_statement(const Observations& observations, const Statement& stat
   return make_error("the validator's state has no such {}", get_name(statement.kind));
 }
 
-void AlarmDetector::pause() {
-  for (auto& [suspicion, timer] : timers_) timer.update_time.reset();
-}
-
-void AlarmDetector::update_timers(const Suspicions& suspicions, TimePoint now) {
-  std::erase_if(timers_, [&](const auto& entry) { return !suspicions.contains(entry.first); });
-  for (const auto& [suspicion, is_running] : suspicions) {
-    Timer& timer = timers_[suspicion];
-    if (is_running) timer.elapsed_time += now - timer.update_time.value_or(now);
-    timer.update_time = is_running ? std::optional(now) : std::nullopt;
-  }
-}
-
-std::optional<std::string> AlarmDetector::find_alarm(const Observations& observations, ValidatorState validator_state,
-                                                     bool is_contract_current, TimePoint now) {
-  const ContractState& contract = *observations.contract;
-  if (observations.conflicting_deposit_id)
-    return fmt::format("the chain credited deposit {} with other contents", *observations.conflicting_deposit_id);
-  Suspicions suspicions;
-  if (observations.contract != checked_contract_) {
-    for (const Checkpoint& checkpoint : contract.history.checkpoints) {
-      if (observations.is_genuine(checkpoint)) continue;
-      std::string suspicion = fmt::format("the chain never made checkpoint {} with the leaf count {}",
-                                          to_hex(checkpoint.root), checkpoint.withdrawal_count);
-      if (checkpoint.withdrawal_count <= observations.withdrawal_count) return suspicion;
-      suspicions[suspicion] = true;
-    }
-    if (suspicions.empty()) checked_contract_ = observations.contract;
-  }
-  for (auto set = std::next(contract.history.sets.begin()); set != contract.history.sets.end(); ++set) {
-    if (observations.is_genuine(set->first, set->second.members)) continue;
-    std::string suspicion = fmt::format("the chain never had the set of the handover to epoch {}", set->first);
-    if (observations.sets.contains(set->first)) return suspicion;
-    // An EVM node with an old head shows handovers to sets that the chain has since evicted.
-    suspicions[suspicion] = is_contract_current || set->first > observations.sets.rbegin()->first;
-  }
-  if (observations.deficit_micro_usd > 0) suspicions[deficit_suspicion] = is_contract_current;
-  // A validator that has left follows the chain no further, so its state lacks every later statement.
-  if (validator_state == ValidatorState::outside_set) suspicions.clear();
-
-  update_timers(suspicions, now);
-  const Duration dispute_period = static_cast<int64_t>(contract.summary.dispute_s) * 1s;
-  for (const auto& [suspicion, timer] : timers_) {
-    // A validator's lag causes no deficit. A thief can turn a checkpoint's suspicion into a deficit by then making its
-    // withdrawals, so the two periods must add up to less than the dispute period.
-    const bool may_be_lag = validator_state != ValidatorState::current && suspicion != deficit_suspicion;
-    if (timer.elapsed_time >= dispute_period / (may_be_lag ? 2 : 4)) return suspicion;
-  }
-  return std::nullopt;
-}
-
 std::vector<RelayTask> list_relay_tasks(const Observations& observations, Duration checkpoint_interval) {
   const ContractHistory& history = observations.contract->history;
   if (history.is_locked) return {};
-  if (observations.alarm) return {{"the lock", Statement{StatementKind::lock, history.generation}}};
   std::vector<RelayTask> tasks;
+  if (observations.alarm) tasks.push_back({"the lock", Statement{StatementKind::lock, history.generation}});
+  // The processes that lock may have too little stake without those that only hold.
+  if (is_hold_due(observations)) {
+    tasks.push_back({fmt::format("hold {}", history.hold_count),
+                     Statement{StatementKind::hold, history.generation, history.hold_count}});
+  }
+  if (observations.alarm || !observations.has_validator_state) return tasks;
   add_set_tasks(observations, tasks);
   if (observations.deficit_micro_usd > 0) return tasks;
   add_checkpoint_task(observations, checkpoint_interval, tasks);

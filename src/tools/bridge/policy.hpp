@@ -1,4 +1,4 @@
-// The decisions of a bridge process, without I/O: what it signs, when it locks, and what it relays.
+// The decisions of a bridge process, without I/O: what it signs and what it relays.
 #pragma once
 
 #include "bridge/contract_reader.hpp"
@@ -11,13 +11,15 @@ using TimePoint = std::chrono::steady_clock::time_point;
 // What the process knows of the two chains.
 struct Observations {
   WithdrawalLog log;
-  ContractStatePtr contract;      // Null until both chains have answered, and no function below may be called.
+  ContractStatePtr contract;  // Null until the EVM node has answered, and no function below may be called.
+  bool has_validator_state = false;  // If false, the process only holds.
   uint64_t withdrawal_count = 0;  // the prefix of `log` that matched the validator's root
   execution::BridgeSets sets;     // every set that the validator has shown
   // What the chain has credited beyond the contract's deposits and its other funds.
   uint64_t deficit_micro_usd = 0;
   std::optional<uint64_t> conflicting_deposit_id;  // of this generation, and credited with other contents
   std::optional<std::string> alarm;                // why the contract must be locked
+  std::optional<std::string> hold_reason;  // why it must be held
 
   bool is_genuine(const Checkpoint& checkpoint) const;
   bool is_genuine(Epoch epoch, const BridgeSet& set) const;
@@ -28,35 +30,6 @@ struct Observations {
 
 // Fails with the reason why this process does not sign `statement`.
 [[nodiscard]] Result<> check_statement(const Observations& observations, const Statement& statement);
-
-enum class ValidatorState : uint8_t { current, catching_up, outside_set };
-
-// Decides when to lock. What contradicts the validator's state raises the alarm at once. What the state only lacks may
-// be the validator's lag, and raises it after a quarter of the dispute period. While the validator catches up, that
-// takes half of the period and no more, because a thief with a quorum of keys can make it wait for blocks forever.
-class AlarmDetector {
- public:
-  // Call it after each answer of the validator. Unless `is_contract_current`, the timers of a deficit and of a past
-  // epoch's handover are paused.
-  std::optional<std::string> find_alarm(const Observations& observations, ValidatorState validator_state,
-                                        bool is_contract_current, TimePoint now);
-  // Call it while the validator does not answer. The timers stop and keep their values, so that intermittent errors
-  // cannot postpone a lock forever.
-  void pause();
-
- private:
-  struct Timer {
-    TimePoint::duration elapsed_time{};
-    std::optional<TimePoint> update_time;  // absent while it is paused
-  };
-  // By description: whether the suspicion's timer runs.
-  using Suspicions = std::map<std::string, bool>;
-
-  void update_timers(const Suspicions& suspicions, TimePoint now);
-
-  std::map<std::string, Timer> timers_;  // by suspicion
-  ContractStatePtr checked_contract_;    // the last state whose checkpoints were all genuine
-};
 
 // A transaction that is due. It is a statement that needs signatures, or else a finished call.
 struct RelayTask {

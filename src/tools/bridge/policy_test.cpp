@@ -1,5 +1,4 @@
-#include <gtest/gtest-spi.h>
-
+#include "bridge/alarm_detector.hpp"
 #include "bridge/bridge_testing.hpp"
 
 namespace tuvalo::bridge {
@@ -14,6 +13,7 @@ class PolicyTest : public testing::Test {
   PolicyTest() {
     observations.log = WithdrawalLog::open(directory.get_path()).value();
     EXPECT_TRUE(observations.log.append(make_withdrawals(5)));
+    observations.has_validator_state = true;
     observations.withdrawal_count = 4;
     observations.sets = {{Epoch(1), make_set(1)}};
   }
@@ -24,7 +24,18 @@ class PolicyTest : public testing::Test {
   }
   Checkpoint make_checkpoint(uint64_t count) const { return {count, observations.log.compute_root(count), 1'000}; }
   std::string find_alarm(Duration time, bool is_contract_current = true) {
-    return detector.find_alarm(observe(), validator_state, is_contract_current, TimePoint() + time).value_or("none");
+    const Verdict verdict = detector.judge_observations(observe(), validator_state, is_contract_current, TimePoint() + time);
+    observations.hold_reason = verdict.hold_reason;
+    return verdict.alarm.value_or("none");
+  }
+  bool is_holding(Duration time) {
+    EXPECT_EQ(find_alarm(time), "none");
+    return observations.hold_reason.has_value();
+  }
+  void miss_answer(Duration time) {
+    const ValidatorState previous_state = std::exchange(validator_state, ValidatorState::unreachable);
+    EXPECT_EQ(find_alarm(time), "none");
+    validator_state = previous_state;
   }
   std::vector<std::string> list_task_names() {
     std::vector<std::string> names;
@@ -36,7 +47,7 @@ class PolicyTest : public testing::Test {
   Observations observations;
   ContractState contract = make_contract_state();
   AlarmDetector detector;
-  ValidatorState validator_state = ValidatorState::current;
+  ValidatorState validator_state = ValidatorState::live;
 };
 
 TEST_F(PolicyTest, ItSignsOnlyWhatTheValidatorHasShown) {
@@ -51,6 +62,12 @@ TEST_F(PolicyTest, ItSignsOnlyWhatTheValidatorHasShown) {
   EXPECT_FALSE(is_signed({StatementKind::handover, 0, 1, compute_set_hash(make_set(2))}));
   EXPECT_FALSE(is_signed({StatementKind::handover, 0, (uint64_t{1} << 32) + 1, handover.hash}));
   EXPECT_FALSE(is_signed({StatementKind::recovery, 0, 1, handover.hash}));
+  EXPECT_FALSE(is_signed({StatementKind::lock}));
+  EXPECT_FALSE(is_signed({StatementKind::hold}));
+
+  observations.hold_reason = "a lag";
+  EXPECT_TRUE(is_signed({StatementKind::hold}));
+  EXPECT_FALSE(is_signed({StatementKind::hold, 0, 1}));
   EXPECT_FALSE(is_signed({StatementKind::lock}));
 
   observations.deficit_micro_usd = 1;
@@ -74,7 +91,7 @@ TEST_F(PolicyTest, AContradictionLocksAtOnce) {
 TEST_F(PolicyTest, AValidatorThatLagsGetsAQuarterOfTheDisputePeriod) {
   contract.history.checkpoints = {make_checkpoint(5)};
   EXPECT_EQ(find_alarm(0s), "none");
-  detector.pause();
+  miss_answer(1s);
   EXPECT_EQ(find_alarm(50s), "none");
   EXPECT_EQ(find_alarm(149s), "none");
   EXPECT_THAT(find_alarm(150s), HasSubstr("leaf count 5"));
@@ -82,15 +99,64 @@ TEST_F(PolicyTest, AValidatorThatLagsGetsAQuarterOfTheDisputePeriod) {
   EXPECT_EQ(find_alarm(151s), "none");
 }
 
-TEST_F(PolicyTest, AValidatorThatCatchesUpForeverGetsHalfOfItAndOneThatHasLeftSuspectsNothing) {
+TEST_F(PolicyTest, AValidatorThatAThiefHasStalledStoppedOrRemovedHoldsForAsLongAsThatLasts) {
+  for (const ValidatorState state : {ValidatorState::behind, ValidatorState::unreachable}) {
+    detector = {};
+    validator_state = state;
+    contract.history.checkpoints = {{99, {7}}};
+    EXPECT_FALSE(is_holding(0s));
+    EXPECT_FALSE(is_holding(99s));
+    EXPECT_TRUE(is_holding(100s));
+    EXPECT_TRUE(is_holding(1'000'000s));
+  }
+}
+
+TEST_F(PolicyTest, AProcessThatHasNeverReachedItsValidatorHoldsAndDoesNothingElse) {
+  observations.has_validator_state = false;
+  observations.withdrawal_count = 0;
+  observations.sets.clear();
+  validator_state = ValidatorState::unreachable;
+  contract.history.sets[Epoch(2)] = {make_set(3)};
+  EXPECT_FALSE(is_holding(0s));
+  EXPECT_TRUE(is_holding(100s));
+  EXPECT_THAT(list_task_names(), ElementsAre("hold 0"));
+}
+
+TEST_F(PolicyTest, AnHonestValidatorThatIsCutOffNeverLocksAndStopsHoldingOnceItHasCaughtUp) {
+  validator_state = ValidatorState::behind;
   contract.history.checkpoints = {make_checkpoint(5)};
-  validator_state = ValidatorState::outside_set;
-  EXPECT_EQ(find_alarm(0s), "none");
-  EXPECT_EQ(find_alarm(1'000s), "none");
-  validator_state = ValidatorState::catching_up;
-  EXPECT_EQ(find_alarm(1'001s), "none");
-  EXPECT_EQ(find_alarm(1'200s), "none");
-  EXPECT_THAT(find_alarm(1'201s), HasSubstr("leaf count 5"));
+  EXPECT_FALSE(is_holding(0s));
+  EXPECT_TRUE(is_holding(10'000s));
+  validator_state = ValidatorState::live;
+  observations.withdrawal_count = 5;
+  EXPECT_FALSE(is_holding(10'001s));
+}
+
+TEST_F(PolicyTest, AValidatorThatHasResignedSuspectsNothing) {
+  validator_state = ValidatorState::resigned;
+  contract.history.checkpoints = {make_checkpoint(5)};
+  EXPECT_FALSE(is_holding(0s));
+  EXPECT_FALSE(is_holding(1'000s));
+}
+
+TEST_F(PolicyTest, AHoldIsRenewedAtItsMiddleAndStopsPaymentsAndActivations) {
+  contract.history.checkpoints = {make_checkpoint(4)};
+  contract.history.sets[Epoch(2)] = {observations.sets[Epoch(2)] = make_set(2), 1'000};
+  contract.history.hold_count = 3;
+  contract.history.hold_end_time_s = 1'201;
+  observations.hold_reason = "a lag";
+  EXPECT_THAT(list_task_names(), IsEmpty());
+  contract.head.time_s = 1'001;
+  EXPECT_THAT(list_task_names(), ElementsAre("hold 3"));
+  observations.hold_reason.reset();
+  contract.head.time_s = 1'201;
+  EXPECT_THAT(list_task_names(), ElementsAre("the activation of epoch 2", HasSubstr("the payments from leaf 0")));
+}
+
+TEST_F(PolicyTest, AProcessThatLocksAlsoHoldsWithThoseThatOnlyDoubt) {
+  observations.alarm = "a theft";
+  EXPECT_THAT(list_task_names(), ElementsAre("the lock", "hold 0"));
+  EXPECT_TRUE(check_statement(observe(), {StatementKind::hold}));
 }
 
 TEST_F(PolicyTest, AnEvmNodeThatLagsRaisesNoAlarm) {
@@ -105,7 +171,7 @@ TEST_F(PolicyTest, IntermittentErrorsOfEitherNodeOnlyPauseATimer) {
   observations.deficit_micro_usd = 1;
   EXPECT_EQ(find_alarm(0s), "none");
   EXPECT_EQ(find_alarm(40s), "none");
-  detector.pause();
+  miss_answer(41s);
   EXPECT_EQ(find_alarm(100s), "none");
   EXPECT_EQ(find_alarm(140s), "none");
   EXPECT_EQ(find_alarm(150s, false), "none");
@@ -128,28 +194,14 @@ TEST_F(PolicyTest, AnOldHeadsHandoverToAnEvictedSetRaisesNoAlarm) {
 }
 
 TEST_F(PolicyTest, ACheckpointThatAFalseDepositMakesGenuineLocksWithinItsDisputePeriod) {
-  validator_state = ValidatorState::catching_up;
+  validator_state = ValidatorState::behind;
   contract.history.checkpoints = {make_checkpoint(5)};
   EXPECT_EQ(find_alarm(0s), "none");
   EXPECT_EQ(find_alarm(199s), "none");
   observations.withdrawal_count = 5;
   observations.deficit_micro_usd = 1;
-  EXPECT_EQ(find_alarm(199s), "none");
+  EXPECT_TRUE(is_holding(199s));
   EXPECT_THAT(find_alarm(299s), HasSubstr("credited more"));
-}
-
-// The detector's inputs are those of a forged checkpoint on a stalled chain.
-TEST_F(PolicyTest, KnownIssueB13AnHonestValidatorThatIsCutOffLocks) {
-  contract.history.checkpoints = {make_checkpoint(5)};
-  find_alarm(0s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(find_alarm(100s), "none") << "B13: a false lock", "B13: ");
-}
-
-TEST_F(PolicyTest, KnownIssueB14AValidatorThatAThiefHasRemovedDoesNotLock) {
-  validator_state = ValidatorState::outside_set;
-  contract.history.checkpoints = {{99, {7}}};
-  find_alarm(0s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(find_alarm(400s), "none") << "B14: no lock", "B14: ");
 }
 
 TEST_F(PolicyTest, ARefusedTransferIsRetriedInABatchOfItsOwn) {

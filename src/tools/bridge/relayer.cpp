@@ -21,13 +21,13 @@ Result<Signatures> fetch_signatures(const std::string& url, const Statement& sta
       to_bytes(TUVALO_TRY(get_body(client.post("/v1/raw/signatures", to_text(encode(statement)))))));
 }
 
-// Any of the contract's sets can lock, but only the signing set can sign the rest.
+// Any of the contract's sets can lock or hold, but only the signing set can sign the rest.
 Result<Bytes> encode_task(const ContractState& contract, const RelayTask& task, const Signatures& signatures) {
   Result<Bytes> data;
   for (auto set = contract.history.sets.rbegin(); set != contract.history.sets.rend(); ++set) {
     data = encode_signed_call(*task.statement, task.next_set, set->second.members, signatures,
                               contract.summary.lock_stake_bps);
-    if (data || task.statement->kind != StatementKind::lock) break;
+    if (data || !is_veto(task.statement->kind)) break;
   }
   return data;
 }
@@ -40,7 +40,7 @@ Result<> Relayer::poll() {
   const ContractStatePtr contract = observations.contract;
   if (!contract) return {};
   const std::tuple inputs(contract, observations.withdrawal_count, observations.sets.size(),
-                          observations.deficit_micro_usd, observations.alarm.has_value());
+                          observations.deficit_micro_usd, observations.has_validator_state, observations.alarm.has_value(), observations.hold_reason.has_value());
   if (std::exchange(task_inputs_, inputs) != inputs)
     tasks_ = list_relay_tasks(observations, shared_.config.checkpoint_interval);
   const auto is_checkpoint = [](const RelayTask& task) {
@@ -62,15 +62,14 @@ Result<> Relayer::poll() {
 }
 
 Result<bool> Relayer::run_task(const ContractState& contract, const RelayTask& task) {
-  const auto is_kind = [&](StatementKind kind) { return task.statement && task.statement->kind == kind; };
   const Bytes data = task.statement ? TUVALO_TRY(build_signed_call(contract, task)) : task.call_data;
-  if (is_kind(StatementKind::checkpoint)) {
+  if (task.statement && task.statement->kind == StatementKind::checkpoint) {
     const std::lock_guard lock(shared_.mutex);
     shared_.checkpoint_call = data;
   }
-  const bool is_lock = is_kind(StatementKind::lock);
+  const bool is_urgent = task.statement && is_veto(task.statement->kind);
   const bool has_turn = steady_clock::now() >= progress_.at(task.name).due_time + compute_delay(contract, task);
-  if (!is_lock && !(shared_.config.is_relaying && task.is_rewarded && has_turn)) return false;
+  if (!is_urgent && !(shared_.config.is_relaying && task.is_rewarded && has_turn)) return false;
   if (task.is_retry) {
     const Bytes paid_amount = TUVALO_TRY(rpc_.call_contract(contract.summary.identity.address, data));
     if (TUVALO_TRY(evm::AbiReader(paid_amount).read_uint(0)) == 0) {
@@ -79,7 +78,7 @@ Result<bool> Relayer::run_task(const ContractState& contract, const RelayTask& t
     }
   }
   const std::optional<evm::Word> hash =
-      TUVALO_TRY(sender_.send_call({contract.summary.identity.address, data}, contract.head.number, is_lock));
+      TUVALO_TRY(sender_.send_call({contract.summary.identity.address, data}, contract.head.number, is_urgent));
   if (hash) spdlog::info("sent {} in transaction {}", task.name, evm::format_data(*hash));
   return true;
 }

@@ -32,7 +32,7 @@ class Relayer {
   evm::RpcClient rpc_;
   evm::TransactionSender sender_;
   // Listing the tasks visits every withdrawal, so it is repeated only when one of its inputs has changed.
-  std::tuple<ContractStatePtr, uint64_t, size_t, uint64_t, bool> task_inputs_;
+  std::tuple<ContractStatePtr, uint64_t, size_t, uint64_t, bool, bool, bool> task_inputs_;
   std::vector<RelayTask> tasks_;
   std::map<std::string, Progress> progress_;  // by the name of a due task
 };

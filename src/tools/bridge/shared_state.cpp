@@ -17,7 +17,7 @@ void SharedState::report_outcome(const std::string& activity, const Result<>& ou
 
 Result<Signatures> SharedState::sign_statement(const Statement& statement) {
   std::unique_lock lock(mutex);
-  if (!observations.contract) return make_error("this process has not read both chains yet");
+  if (!observations.contract) return make_error("this process has not read the contract yet");
   TUVALO_TRY(check_statement(observations, statement));
   const Hash message = compute_message(observations.contract->summary.identity, statement);
   lock.unlock();

@@ -26,14 +26,9 @@ constexpr size_t max_peer_page_bytes = size_t{1} << 20;
 constexpr size_t max_peer_retry_count = 50;
 constexpr Duration peer_retry_interval = 100ms;
 
-// A node that is silent for longer has an outage.
-uint64_t compute_max_delay_s(const ContractState& contract) {
-  return std::max(max_head_age_s, contract.summary.dispute_s / 4);
-}
-
 // A process whose EVM node has stalled would miss a forged checkpoint.
 Result<> check_head_age(const ContractState& contract, uint64_t now_s) {
-  const uint64_t max_age_s = compute_max_delay_s(contract);
+  const uint64_t max_age_s = std::max(max_head_age_s, contract.summary.dispute_s / 4);
   if (now_s <= contract.head.time_s + max_age_s) return {};
   return make_error("the EVM node's latest block is more than {} s old", max_age_s);
 }
@@ -92,21 +87,30 @@ Result<> Watcher::poll() {
   if (!contract) return {};
   const uint64_t now_s = net::SystemClock().get_wall_time_ms() / 1000;
   shared_.report_outcome("evm_head", check_head_age(*contract, now_s));
-  const Result<bool> is_current =
-      compare_chains(contract, !has_evm_problem && now_s <= contract->head.time_s + max_head_age_s);
-  if (is_current) return *is_current ? Result<>() : make_error("it is catching up, or is not in the validator set");
-  detector_.pause();
-  // What the validator has shown stays true, so relaying and traders' reads go on. An alarm ends with its generation.
+  const Result<ValidatorState> state = compare_chains(contract);
   lock.lock();
-  Observations& observations = shared_.observations;
-  if (observations.contract) {
-    if (observations.contract->history.generation != contract->history.generation) observations.alarm.reset();
-    observations.contract = contract;
-  }
-  return tl::unexpected(is_current.error());
+  update_verdict(contract, state.value_or(ValidatorState::unreachable),
+                 !has_evm_problem && now_s <= contract->head.time_s + max_head_age_s);
+  if (!state) return tl::unexpected(state.error());
+  return is_view_current_ ? Result<>() : make_error("it is catching up, or is not in the validator set");
 }
 
-Result<bool> Watcher::compare_chains(const ContractStatePtr& contract, bool is_contract_current) {
+// What the validator has shown stays true while it does not answer, so relaying and traders' reads go on.
+void Watcher::update_verdict(const ContractStatePtr& contract, ValidatorState validator_state,
+                             bool is_contract_current) {
+  Observations& observations = shared_.observations;
+  observations.contract = contract;
+  observations.conflicting_deposit_id.reset();
+  if (last_conflict_index_ >= contract->history.earlier_generations_deposit_count)
+    observations.conflicting_deposit_id = contract->history.deposits.at(*last_conflict_index_).id;
+  const auto [alarm, hold_reason] =
+      detector_.judge_observations(observations, validator_state, is_contract_current, steady_clock::now());
+  if (std::exchange(observations.alarm, alarm) != alarm && alarm) spdlog::error("locking the contract: {}", *alarm);
+  if (!std::exchange(observations.hold_reason, hold_reason) && hold_reason)
+    spdlog::warn("holding the contract: {}", *hold_reason);
+}
+
+Result<ValidatorState> Watcher::compare_chains(const ContractStatePtr& contract) {
   if (std::exchange(scan_number_, contract->scan_number) != contract->scan_number) {
     credited_count_ = attested_count_ = 0;
     last_conflict_index_.reset();
@@ -114,6 +118,7 @@ Result<bool> Watcher::compare_chains(const ContractStatePtr& contract, bool is_c
   Observations& observations = shared_.observations;
   const size_t first_index = credited_count_;
   const BridgeView view = TUVALO_TRY(fetch_view(std::span(contract->history.deposits).subspan(first_index)));
+  is_view_current_ = view.is_current;
   if (view.chain_id != contract->summary.identity.chain_id) {
     return make_error("the contract is for the chain {}, but the validator runs {}",
                       to_hex(contract->summary.identity.chain_id), to_hex(view.chain_id));
@@ -125,24 +130,20 @@ Result<bool> Watcher::compare_chains(const ContractStatePtr& contract, bool is_c
       shared_.peer_urls.try_emplace(validator, report.url, "").first->second.second = report.url;
   }
   const crypto::SigningKey* member_key = find_member_key(view);
-  const ValidatorState state = update_validator_state(*contract, view, member_key != nullptr);
   shared_.report_outcome("consensus_key", member_key != nullptr
                                               ? Result<>()
                                               : make_error("the chain's newest set has none of this process's keys"));
-  if (!TUVALO_TRY(store_withdrawals(view))) return view.is_current;
+  if (!TUVALO_TRY(store_withdrawals(view))) return ValidatorState::unreachable;
 
   const std::lock_guard lock(shared_.mutex);
   observations.contract = contract;
+  observations.has_validator_state = true;
   observations.withdrawal_count = std::max(observations.withdrawal_count, view.withdrawal_count);
   observations.sets.insert(view.sets.begin(), view.sets.end());
   observations.deficit_micro_usd = compute_deficit(*contract, first_index, view);
-  observations.conflicting_deposit_id.reset();
-  if (last_conflict_index_ >= contract->history.earlier_generations_deposit_count)
-    observations.conflicting_deposit_id = contract->history.deposits.at(*last_conflict_index_).id;
-  const auto alarm = detector_.find_alarm(observations, state, is_contract_current, steady_clock::now());
-  if (std::exchange(observations.alarm, alarm) != alarm && alarm) spdlog::error("locking the contract: {}", *alarm);
-  if (state == ValidatorState::current) prepare_report(*contract, view, *member_key);
-  return view.is_current;
+  if (member_key == nullptr) return has_resigned(view) ? ValidatorState::resigned : ValidatorState::behind;
+  if (view.is_current) prepare_report(*contract, view, *member_key);
+  return view.is_current && view.is_live ? ValidatorState::live : ValidatorState::behind;
 }
 
 // A deposit that a later page shows as uncredited was so in the first view too, so no amount is counted twice.
@@ -162,15 +163,10 @@ Result<BridgeView> Watcher::fetch_view(std::span<const protocol::Deposit> deposi
   return view;
 }
 
-// A thief can forge the proof of an epoch that lacks this validator, so the executed state tells membership. But a
-// validator that was jailed during an outage never executes its removal, and has only that proof.
-ValidatorState Watcher::update_validator_state(const ContractState& contract, const BridgeView& view, bool is_member) {
-  const TimePoint now = steady_clock::now();
-  const std::chrono::seconds min_outage(compute_max_delay_s(contract));
-  has_outage_ = !view.is_current && (has_outage_ || now - last_answer_time_ > min_outage);
-  last_answer_time_ = now;
-  if (!is_member || (has_outage_ && !view.validator_index)) return ValidatorState::outside_set;
-  return view.is_current ? ValidatorState::current : ValidatorState::catching_up;
+bool Watcher::has_resigned(const BridgeView& view) const {
+  return std::ranges::any_of(shared_.consensus_keys, [&](const crypto::SigningKey& own) {
+    return std::ranges::count(view.resigned_keys, own.get_public_key()) > 0;
+  });
 }
 
 const crypto::SigningKey* Watcher::find_member_key(const BridgeView& view) const {
@@ -220,7 +216,7 @@ Result<bool> Watcher::store_withdrawals(const BridgeView& view) {
 
 Result<> Watcher::discard_withdrawals() {
   Observations& observations = shared_.observations;
-  observations.contract.reset();
+  observations.has_validator_state = false;
   observations.withdrawal_count = 0;
   return observations.log.discard();
 }

@@ -2,6 +2,7 @@
 // and keeps the Observations and their alarm current.
 #pragma once
 
+#include "bridge/alarm_detector.hpp"
 #include "bridge/shared_state.hpp"
 #include "bridge/validator_client.hpp"
 
@@ -15,8 +16,10 @@ class Watcher {
   [[nodiscard]] Result<> poll();
 
  private:
-  // Returns false if the validator is not current.
-  Result<bool> compare_chains(const ContractStatePtr& contract, bool is_contract_current);
+  // Updates the observations, unless it fails or must fetch more withdrawals first.
+  Result<ValidatorState> compare_chains(const ContractStatePtr& contract);
+  // Requires SharedState::mutex.
+  void update_verdict(const ContractStatePtr& contract, ValidatorState validator_state, bool is_contract_current);
   // The view has the status of each of `deposits` if the validator is current, and otherwise those of one page.
   Result<execution::BridgeView> fetch_view(std::span<const protocol::Deposit> deposits);
   // Returns whether the log now has all withdrawals of `view`.
@@ -27,16 +30,13 @@ class Watcher {
   Result<> attest_deposits(const ContractState& contract, size_t first_index, const execution::BridgeView& view);
   // Returns null if the view's newest set has none of this process's keys.
   const crypto::SigningKey* find_member_key(const execution::BridgeView& view) const;
-  // Call it for each `view`. `is_member` tells whether its newest set has one of this process's keys.
-  ValidatorState update_validator_state(const ContractState& contract, const execution::BridgeView& view,
-                                        bool is_member);
+  bool has_resigned(const execution::BridgeView& view) const;
   void prepare_report(const ContractState& contract, const execution::BridgeView& view, const crypto::SigningKey& key);
 
   SharedState& shared_;
   ValidatorClient validator_;
   AlarmDetector detector_;
-  TimePoint last_answer_time_;
-  bool has_outage_ = true;  // since the validator was last current. The time before this process started counts as one.
+  bool is_view_current_ = false;
   uint64_t scan_number_ = 0;
   // Indexes into the contract's deposits.
   size_t credited_count_ = 0;  // All earlier deposits are final and credited.

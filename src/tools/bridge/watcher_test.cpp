@@ -1,5 +1,7 @@
 #include "bridge/watcher.hpp"
 
+#include <thread>
+
 #include "api/public_api.hpp"
 #include "bridge/bridge_testing.hpp"
 #include "bridge/endpoints.hpp"
@@ -192,31 +194,46 @@ TEST_F(WatcherTest, ADepositCreditedWithOtherContentsLocksUntilTheNextRecovery) 
   EXPECT_FALSE(observations.alarm);
 }
 
-TEST_F(WatcherTest, AMemberThatIsNotCurrentStillLocks) {
+// The contract has a checkpoint that the validator lacks.
+class UnknownCheckpointTest : public WatcherTest {
+ protected:
+  UnknownCheckpointTest() {
+    contract.summary.dispute_s = 1;
+    contract.history.checkpoints = {{5, {7}}};
+  }
+
+  // Returns which of the two statements the process signs after a quarter of the dispute period.
+  std::string find_signed_veto() {
+    std::ignore = poll();
+    std::this_thread::sleep_for(250ms);
+    std::ignore = poll();
+    if (process.shared.sign_statement({StatementKind::lock})) return "lock";
+    return process.shared.sign_statement({StatementKind::hold}) ? "hold" : "none";
+  }
+
+  const protocol::PublicKey own_key = process.shared.consensus_keys[0].get_public_key();
+};
+
+TEST_F(UnknownCheckpointTest, OnlyAMemberThatExecutesNewBlocksLocksAndAnyOtherHolds) {
+  view.sets[Epoch(2)] = {{own_key}};
   view.is_current = false;
-  view.validator_index = 0;
-  contract.summary.dispute_s = 0;
-  contract.history.checkpoints = {{5, {7}}};
-  EXPECT_FALSE(poll());
-  EXPECT_FALSE(observations.alarm);
-  view.sets[Epoch(2)] = {{process.shared.consensus_keys[0].get_public_key()}};
-  EXPECT_FALSE(poll());
-  EXPECT_TRUE(process.shared.sign_statement({StatementKind::lock}));
+  EXPECT_EQ(find_signed_veto(), "hold");
+  view.is_current = true;
+  EXPECT_EQ(find_signed_veto(), "hold");
+  view.is_live = true;
+  EXPECT_EQ(find_signed_veto(), "lock");
 }
 
-TEST_F(WatcherTest, AProofOfItsRemovalCountsOnlyAfterAnOutage) {
-  view.sets[Epoch(2)] = {{process.shared.consensus_keys[0].get_public_key()}};
-  view.is_current = false;
-  contract.summary.dispute_s = 0;
-  contract.history.checkpoints = {{5, {7}}};
-  EXPECT_FALSE(poll());
-  EXPECT_FALSE(observations.alarm);
+TEST_F(UnknownCheckpointTest, AValidatorOutsideTheSetHoldsUnlessItsOperatorAskedToLeave) {
+  view.is_live = true;
+  EXPECT_EQ(find_signed_veto(), "hold");
+  view.resigned_keys = {own_key};
+  EXPECT_EQ(find_signed_veto(), "none");
+}
 
-  view.is_current = true;
-  EXPECT_TRUE(poll());
-  view.is_current = false;
-  EXPECT_FALSE(poll());
-  EXPECT_TRUE(observations.alarm);
+TEST_F(UnknownCheckpointTest, AProcessWhoseValidatorNeverAnswersHolds) {
+  validator.reset();
+  EXPECT_EQ(find_signed_veto(), "hold");
 }
 
 TEST_F(WatcherTest, AnotherChainsContractIsRefused) {

@@ -43,6 +43,7 @@ void serve_bridge_request(Validator& validator, const api::PublicApi& api, const
       return responder->reply(api.make_error_response(503, "the validator has no state of protocol version 4 yet"));
     execution::BridgeView view = state->get_bridge_view(request);
     view.is_current = status.is_member && status.is_state_current;
+    view.is_live = status.state == protocol::ChainState::live;
     view.validator_index = status.own_index;
     responder->reply(api::make_binary_response(view));
   });
