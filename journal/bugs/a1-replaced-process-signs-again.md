@@ -12,7 +12,7 @@ process learns of the refusal whichever end dials. It exits as before, and a res
 
 | Other option | Why not |
 |---|---|
-| Run the restart rule again after each loss of a quorum | It would also close [A5](a5-two-processes-sign-in-a-split.md), but it changes consensus in every halt. Not built |
+| Run the restart rule again after each loss of a quorum | It changes consensus in every halt. A lighter form later closed [A5](a5-two-processes-sign-in-a-split.md) |
 | Accept the old process, and only tell it | It would sign before a third of stake has told it |
 
 **Cost.** If a standby is started by mistake and one peer accepts it while its link to the old process is down, that peer refuses the old process until either restarts. Both log it.

@@ -1,11 +1,10 @@
 # B13: a validator that is cut off locks an honest chain's contract
 
-**Found by** the bridge's author (a model). **Open.**
+**Found by** the bridge's author (a model).
 
 **Cause.** A checkpoint that a validator lacks looks the same whether the validator lags or a thief has stalled it. So `lockStakeBps` of stake that is cut off for a quarter of the dispute period,
 or catching up for half of it, locks the contract until a recovery. No money is lost.
 
-**Options.** Asking the other bridges whether the checkpoint is genuine would clear most false alarms, but a thief who holds their keys probably holds their hosts too. The docs tell operators to stop
-the bridge while its validator resynchronizes.
+**Fix.** Only a validator that executes new blocks locks on what it lacks. Any other [holds](../decisions/bridge-holds.md), which ends by itself.
 
-**Test.** `PolicyTest.KnownIssueB13AnHonestValidatorThatIsCutOffLocks` is expected to fail.
+**Tests.** `bridge_theft.test.js`, "and absent validators only delay a withdrawal", and `PolicyTest.AnHonestValidatorThatIsCutOffNeverLocksAndStopsHoldingOnceItHasCaughtUp`.

@@ -21,8 +21,9 @@ A refused process exits once more than a third of stake refuses it, so faulty pe
 
 A replaced process was at first accepted again once its successor had gone, which got it [slashed](../bugs/a1-replaced-process-signs-again.md).
 
+A process that kept only a minority of its peers at first went on signing. A [lease](../bugs/a5-two-processes-sign-in-a-split.md) now suspends it.
+
 ## What remains
 
-- If a split network leaves the old process with under a third of stake and the new one with the rest, both sign. Closing that needs peers to pass on a signed statement that the old process was superseded.
 - A virtual machine that is cloned with its memory has the same id.
-- The simulator's processes state no id, so its twins remain as faulty as before, and it does not exercise the guard.
+- The simulator's processes state no id, so its twins remain as faulty as before, and it exercises the lease but not the refusals.

@@ -72,13 +72,13 @@ async function checkForgedCheckpoint(bridged, thief, stolenSet) {
   });
 }
 
-/** Resolves once the contract has been held past the time at which `checkpoint` became payable. */
-async function waitForRenewedHold(bridged, { root }) {
+/** Tries to redeem `checkpoint` until its dispute period has passed twice. */
+async function assertNeverPayable(bridged, thief, checkpoint) {
   const { contract, client } = bridged;
-  const payoutTime = await contract.read("payoutTimes", await contract.read("generation"), root);
-  await waitUntil("it is held after the dispute period", async () => {
-    const { timestamp } = await client.getBlock();
-    return timestamp > payoutTime && (await contract.read("holdEndTime")) > timestamp + BigInt(disputeSeconds / 2);
+  const payoutTime = await contract.read("payoutTimes", await contract.read("generation"), checkpoint.root);
+  await waitUntil("a second dispute period has passed", async () => {
+    await assert.rejects(thief.pay(checkpoint), /DisputePeriodOpen|BridgeHeld/);
+    return (await client.getBlock()).timestamp > payoutTime + BigInt(disputeSeconds);
   });
 }
 
@@ -95,8 +95,7 @@ async function checkStoppedValidators(bridged, thief, stolenSet) {
   const forged = makeCheckpoint([0, 1, 2, 3, 4].map((number) => makeWithdrawal(number, 1_000n * usd)));
   await whileStopped(bridged.validators, async () => {
     await thief.submitCheckpoint(stolenSet, forged, thiefOptions);
-    await waitForRenewedHold(bridged, forged);
-    await assert.rejects(thief.pay(forged), /BridgeHeld/);
+    await assertNeverPayable(bridged, thief, forged);
     assert.equal(await bridged.contract.read("isLocked"), false);
   });
   await waitForLock(bridged, /never made checkpoint/);
@@ -104,11 +103,15 @@ async function checkStoppedValidators(bridged, thief, stolenSet) {
   assert.equal(await bridged.getTokenBalance(forged.withdrawals[0].recipient), 0n);
 }
 
-async function checkAbsentValidator(bridged) {
+/** A hold takes two of the devnet's bridges. One lacks the withdrawal, and one restarts without its validator. */
+async function checkAbsentValidators(bridged) {
   const balance = await bridged.getTokenBalance(recipient);
   await whileStopped(bridged.validators.slice(3), async () => {
-    await bridged.withdraw(0, 20, recipient);
-    await bridged.waitForBridges("it is held", (status) => status.is_held, bridged.bridges.slice(0, 1));
+    await bridged.waitForWithdrawal(await bridged.withdraw(0, 20, recipient), "in_dispute");
+    await whileStopped(bridged.validators.slice(2, 3), async () => {
+      await bridged.configureBridge(2, "rpc_url", `"${bridged.evm.url}"`);
+      await bridged.waitForBridges("it is held", (status) => status.is_held, bridged.bridges.slice(0, 1));
+    });
   });
   await waitUntil("it is paid", async () => (await bridged.getTokenBalance(recipient)) > balance);
   assert.equal(await bridged.contract.read("isLocked"), false);
@@ -170,7 +173,7 @@ test("stolen consensus keys take nothing", async (context) => {
   const [thief, stolenSet] = [makeThiefClient(bridged), await stealKeys(bridged)];
   await context.test("by a checkpoint", () => checkForgedCheckpoint(bridged, thief, stolenSet));
   await context.test("while the validators are stopped", () => checkStoppedValidators(bridged, thief, stolenSet));
-  await context.test("and an absent validator only delays a withdrawal", () => checkAbsentValidator(bridged));
+  await context.test("and absent validators only delay a withdrawal", () => checkAbsentValidators(bridged));
   await context.test("by a handover", () => checkForgedHandover(bridged, thief, stolenSet));
   await context.test("while operator keys have locked the contract", () => checkOperatorLock(bridged));
   await context.test("and neither does a reorganization of final blocks", () => checkReplacedFinalDeposit(bridged));

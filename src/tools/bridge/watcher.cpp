@@ -22,6 +22,7 @@ constexpr Duration report_repeat_interval = 1s;
 constexpr uint64_t max_report_age_blocks = 12'000;
 // An EVM node with an older head may lack deposits that the chain has rightly credited.
 constexpr uint64_t max_head_age_s = 30;
+constexpr Duration max_answer_age = 1s;
 constexpr size_t max_peer_page_bytes = size_t{1} << 20;
 constexpr size_t max_peer_retry_count = 50;
 constexpr Duration peer_retry_interval = 100ms;
@@ -82,27 +83,33 @@ Result<std::vector<WithdrawalAuthorization>> fetch_from_peer(const std::string& 
 Result<> Watcher::poll() {
   std::unique_lock lock(shared_.mutex);
   const ContractStatePtr contract = shared_.latest_contract;
-  const bool has_evm_problem = shared_.problems.contains("evm");
   lock.unlock();
   if (!contract) return {};
   const uint64_t now_s = net::SystemClock().get_wall_time_ms() / 1000;
   shared_.report_outcome("evm_head", check_head_age(*contract, now_s));
   const Result<ValidatorState> state = compare_chains(contract);
   lock.lock();
-  update_verdict(contract, state.value_or(ValidatorState::unreachable),
-                 !has_evm_problem && now_s <= contract->head.time_s + max_head_age_s);
+  validator_state_ = state.value_or(ValidatorState::unreachable);
+  answer_time_ = steady_clock::now();
+  lock.unlock();
+  update_verdict();
   if (!state) return tl::unexpected(state.error());
   return is_view_current_ ? Result<>() : make_error("it is catching up, or is not in the validator set");
 }
 
 // What the validator has shown stays true while it does not answer, so relaying and traders' reads go on.
-void Watcher::update_verdict(const ContractStatePtr& contract, ValidatorState validator_state,
-                             bool is_contract_current) {
+void Watcher::update_verdict() {
+  const std::lock_guard lock(shared_.mutex);
   Observations& observations = shared_.observations;
-  observations.contract = contract;
+  if (!shared_.latest_contract) return;
+  const ContractState& contract = *(observations.contract = shared_.latest_contract);
   observations.conflicting_deposit_id.reset();
-  if (last_conflict_index_ >= contract->history.earlier_generations_deposit_count)
-    observations.conflicting_deposit_id = contract->history.deposits.at(*last_conflict_index_).id;
+  if (conflict_ && conflict_->first >= contract.history.earlier_generations_deposit_count)
+    observations.conflicting_deposit_id = conflict_->second;
+  const bool is_contract_current = !shared_.problems.contains("evm") &&
+      net::SystemClock().get_wall_time_ms() / 1000 <= contract.head.time_s + max_head_age_s;
+  const ValidatorState validator_state =
+      steady_clock::now() - answer_time_ > max_answer_age ? ValidatorState::unreachable : validator_state_;
   const auto [alarm, hold_reason] =
       detector_.judge_observations(observations, validator_state, is_contract_current, steady_clock::now());
   if (std::exchange(observations.alarm, alarm) != alarm && alarm) spdlog::error("locking the contract: {}", *alarm);
@@ -136,8 +143,10 @@ Result<ValidatorState> Watcher::compare_chains(const ContractStatePtr& contract)
   if (!TUVALO_TRY(store_withdrawals(view))) return ValidatorState::unreachable;
 
   const std::lock_guard lock(shared_.mutex);
-  observations.contract = contract;
+  if (!observations.contract) observations.contract = contract;
   observations.has_validator_state = true;
+  conflict_.reset();
+  if (last_conflict_index_) conflict_.emplace(*last_conflict_index_, contract->history.deposits.at(*last_conflict_index_).id);
   observations.withdrawal_count = std::max(observations.withdrawal_count, view.withdrawal_count);
   observations.sets.insert(view.sets.begin(), view.sets.end());
   observations.deficit_micro_usd = compute_deficit(*contract, first_index, view);

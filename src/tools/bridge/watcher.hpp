@@ -8,18 +8,19 @@
 
 namespace tuvalo::bridge {
 
-// One thread calls it, which is the only writer of SharedState::observations.
+// It is the only writer of SharedState::observations.
 class Watcher {
  public:
   Watcher(SharedState& shared, ValidatorClient validator) : shared_(shared), validator_(std::move(validator)) {}
 
+  // One thread calls it.
   [[nodiscard]] Result<> poll();
+  // Another thread calls it too, because a validator that hangs blocks poll().
+  void update_verdict();
 
  private:
   // Updates the observations, unless it fails or must fetch more withdrawals first.
   Result<ValidatorState> compare_chains(const ContractStatePtr& contract);
-  // Requires SharedState::mutex.
-  void update_verdict(const ContractStatePtr& contract, ValidatorState validator_state, bool is_contract_current);
   // The view has the status of each of `deposits` if the validator is current, and otherwise those of one page.
   Result<execution::BridgeView> fetch_view(std::span<const protocol::Deposit> deposits);
   // Returns whether the log now has all withdrawals of `view`.
@@ -35,7 +36,12 @@ class Watcher {
 
   SharedState& shared_;
   ValidatorClient validator_;
+  // SharedState::mutex guards these.
   AlarmDetector detector_;
+  ValidatorState validator_state_ = ValidatorState::unreachable;
+  TimePoint answer_time_;  // of `validator_state_`
+  std::optional<std::pair<size_t, uint64_t>> conflict_;  // the index and id of the last conflicting deposit
+
   bool is_view_current_ = false;
   uint64_t scan_number_ = 0;
   // Indexes into the contract's deposits.

@@ -35,12 +35,14 @@ void Consensus::on_message(Instant now, ValidatorIndex sender, const Message& me
 
 void Consensus::on_peer_activity(Instant now, ValidatorIndex peer) {
   replica_->set_time(now);
-  if (peer != get_own_index()) replica_->peers_.on_message(now, peer);
+  if (peer != get_own_index()) replica_->on_peer_activity(peer);
 }
 
 void Consensus::on_connection_lost(Instant now, ValidatorIndex peer) {
   replica_->set_time(now);
   replica_->peers_.on_connection_lost(peer);
+  replica_->lease_.on_connection_lost(peer);
+  replica_->check_lease();
   replica_->send_heartbeats();
   replica_->advance();
 }

@@ -66,6 +66,16 @@ void Replica::set_time(Instant now) {
     peers_.discount_stall(stall);
   }
   now_ = now;
+  check_lease();
+}
+
+void Replica::check_lease() {
+  if (!lease_.is_valid(now_) && restart_.on_quorum_lost(epoch_->highest.get_ended_round())) ++nonce_;
+}
+
+void Replica::on_peer_activity(ValidatorIndex peer) {
+  peers_.on_message(now_, peer);
+  lease_.on_message(now_, peer);
 }
 
 void Replica::on_tick(uint64_t wall_time_ms) {
@@ -78,7 +88,7 @@ void Replica::on_tick(uint64_t wall_time_ms) {
 
 void Replica::on_message(ValidatorIndex sender, const Message& message) {
   if (sender == epoch_->own_index) return;
-  peers_.on_message(now_, sender);
+  on_peer_activity(sender);
   remember_signature(sender, message);
   dispatch(sender, message);
   advance();
@@ -227,6 +237,7 @@ void Replica::enter_epoch(CommitteePtr committee) {
   const BlockPtr& finalized = finalizer_.get_newest_block();
   if (get_finalized_round() == Round()) state.start_hash = finalized->hash;
   state.highest.qc = make_epoch_start_qc(epoch, finalized->hash);
+  lease_.set_committee(now_, state.committee, state.own_index);
   restart_.enter_epoch(now_, state.committee, state.own_index);
   if (rules_.get_epoch() < epoch) {
     rules_ = SafetyRules({.lock = state.highest});
@@ -253,7 +264,7 @@ Round Replica::get_finalized_round() const {
 // A slow executor holds the chain back by not voting. One that does not run at all, as during a snapshot
 // download, would gain nothing by that, so it leaves the limit to the peers that execute.
 bool Replica::is_voting() const {
-  if (!may_sign()) return false;
+  if (!may_sign() || restart_.is_inquiring()) return false;
   const auto keeps_up = [&](Height executed_height) {
     return finalizer_.get_newest_block()->height - std::min(executed_height, finalizer_.get_newest_block()->height) <=
            Height(health::max_execution_lag_blocks);

@@ -15,6 +15,7 @@
 #include "consensus/heartbeat_timer.hpp"
 #include "consensus/leader_reputation.hpp"
 #include "consensus/pacemaker.hpp"
+#include "consensus/quorum_lease.hpp"
 #include "consensus/restart_rule.hpp"
 #include "consensus/safety_record.hpp"
 #include "consensus/status_poller.hpp"
@@ -72,6 +73,7 @@ class Replica {
     std::optional<HeldMessage> vote_awaiting_payload;
     Round commit_voted_round;
     Round first_leader_round;
+    Round first_promising_round;
     Round synced_leader_round_limit;
     uint64_t first_revision = 0;  // the revision of the safety record that enters the epoch
     RoundState round;
@@ -79,6 +81,8 @@ class Replica {
 
   // replica.cpp
   void set_time(Instant now);
+  void check_lease();
+  void on_peer_activity(ValidatorIndex peer);
   void on_tick(uint64_t wall_time_ms);
   void on_message(ValidatorIndex sender, const Message& message);
   void dispatch(ValidatorIndex sender, const Message& message);
@@ -163,7 +167,7 @@ class Replica {
   SignatureChecker& checker_;
   health::PeerHealthTable& peers_;
   const std::vector<crypto::SigningKey> keys_;
-  const uint64_t nonce_;
+  uint64_t nonce_;  // of the restart rule's inquiry
   const Duration block_interval_;
   Instant now_;
   std::vector<Command> commands_;
@@ -197,6 +201,7 @@ class Replica {
   FinalityTimeBound finality_time_bound_;
   LeaderReputation reputation_;
   HeartbeatTimer heartbeat_timer_;
+  QuorumLease lease_;
   RestartRule restart_;
   StatusPoller poller_;
 

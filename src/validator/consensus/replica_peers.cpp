@@ -102,7 +102,7 @@ Result<> Replica::handle(ValidatorIndex sender, const StatusResponse& response) 
     return {};
   }
   if (epoch == get_epoch()) TUVALO_TRY(learn_certificates(response.certificates.qc, response.certificates.tc));
-  if (response.nonce == nonce_ && !restart_.may_sign() && rules_.get_epoch() == get_epoch()) {
+  if (response.nonce == nonce_ && restart_.is_inquiring() && rules_.get_epoch() == get_epoch()) {
     restart_.on_response(sender, response, contradicts_record(response.requester_signatures));
   }
   return {};
@@ -123,21 +123,24 @@ bool Replica::contradicts_record(const LatestSignatures& signatures) {
 void Replica::try_finish_restart() {
   if (rules_.get_epoch() != get_epoch()) return;
   const bool had_record = has_record();
-  const std::optional<Round> last_unsafe_round =
+  const auto resumption =
       restart_.try_finish(now_, epoch_->highest, executed_height_, peers_.get_quorum_round_trip());
   if (has_record() && !had_record) {
     rules_.raise_lock(epoch_->highest);
     new_record_revision_ = revisions_.mark_changed();
   }
-  if (!last_unsafe_round) return;
-  rules_.resume(epoch_->highest, *last_unsafe_round);
-  if (*last_unsafe_round > Round()) {
-    epoch_->first_leader_round = std::max(leader_round_limit_, *last_unsafe_round + max_promise_lead_rounds) + 1;
+  if (!resumption) return;
+  const auto [last_unsafe_round, may_have_promised] = *resumption;
+  rules_.resume(epoch_->highest, last_unsafe_round);
+  if (may_have_promised) {
+    epoch_->first_leader_round =
+        std::max(leader_round_limit_, last_unsafe_round + max_promise_lead_rounds) + 1;
+    epoch_->first_promising_round = last_unsafe_round + standby_margin_rounds + 1;
   }
   revisions_.mark_changed();
   pacemaker_.enter_round(now_, RoundEnd::certified);
   spdlog::info("consensus signs again in epoch {}: votes after round {}, proposals from round {}", get_epoch(),
-               *last_unsafe_round, epoch_->first_leader_round);
+               last_unsafe_round, epoch_->first_leader_round);
 }
 
 Result<> Replica::handle(ValidatorIndex sender, const BlockRequest& request) {
@@ -159,7 +162,7 @@ Result<> Replica::handle(ValidatorIndex /*sender*/, const BlockResponse& respons
 void Replica::send_requests() {
   const Progress own = get_progress();
   const StatusRequest status_request{nonce_, own.finalized_height};
-  if (!restart_.may_sign() && now_ >= next_inquiry_at_) {
+  if (restart_.is_inquiring() && now_ >= next_inquiry_at_) {
     next_inquiry_at_ = now_ + inquiry_interval;
     for (const protocol::ValidatorInfo& validator : get_committee().get_validators()) {
       if (validator.index != epoch_->own_index && restart_.needs_response_from(validator.index)) {
@@ -247,7 +250,7 @@ Heartbeat Replica::make_heartbeat() const {
 
 // A validator that only follows says whether it could lead, so that it loses no turn when it joins.
 std::optional<Round> Replica::get_first_leader_round() const {
-  if (!is_ready_to_lead_ || !restart_.may_sign() || rules_.get_epoch() != get_epoch()) return std::nullopt;
+  if (!is_ready_to_lead_ || restart_.is_inquiring() || rules_.get_epoch() != get_epoch()) return std::nullopt;
   return epoch_->first_leader_round;
 }
 
@@ -328,7 +331,7 @@ uint64_t Replica::count_skipped_rounds(Round end_round) const {
 }
 
 std::optional<Round> Replica::get_promise_round() const {
-  if (!may_sign()) return std::nullopt;
+  if (!may_sign() || restart_.is_inquiring() || get_round() < epoch_->first_promising_round) return std::nullopt;
   // The restart rule covers the first rounds of an epoch without the record, so they need not wait for its sync.
   const Round covered_round = std::max(epoch_->synced_leader_round_limit, Round(max_promise_lead_rounds));
   const Round limit = std::min(get_round() + max_promise_lead_rounds, covered_round);

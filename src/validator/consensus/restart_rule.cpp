@@ -9,16 +9,34 @@ void RestartRule::enter_epoch(Instant now, CommitteePtr committee, std::optional
   committee_ = std::move(committee);
   own_index_ = own_index;
   last_progress_at_ = now;
-  if (fresh_block_) {
-    last_unsafe_round_ = fresh_block_->second = Round();
-    return;
-  }
+  if (!fresh_block_) return start_over();
+  last_unsafe_round_ = fresh_block_->second = Round();
+  if (!suspension_round_) return;
+  suspension_round_ = Round();
+  responders_.clear();
+}
+
+void RestartRule::start_over() {
   may_sign_ = false;
   responders_.clear();
   last_unsafe_round_.reset();
+  suspension_round_.reset();
+  fresh_block_.reset();
+}
+
+bool RestartRule::on_quorum_lost(Round ended_round) {
+  if (suspension_round_ || !last_unsafe_round_) return false;
+  if (may_sign_) {
+    suspension_round_ = ended_round + standby_margin_rounds;
+    responders_.clear();
+  } else {
+    start_over();
+  }
+  return true;
 }
 
 void RestartRule::on_response(ValidatorIndex peer, const StatusResponse& response, bool is_contradicted) {
+  if (is_contradicted && suspension_round_) start_over();
   if (response.has_record) responders_.insert(peer);
   if (is_contradicted && std::exchange(has_record_, false) && !has_quorum()) {
     last_unsafe_round_.reset();
@@ -40,8 +58,12 @@ bool RestartRule::has_quorum() const {
   return committee_->is_reached(Threshold::quorum, stake);
 }
 
-std::optional<Round> RestartRule::try_finish(Instant now, const RoundCertificates& certificates, Height executed_height,
+std::optional<RestartRule::Resumption> RestartRule::try_finish(Instant now, const RoundCertificates& certificates, Height executed_height,
                                              Duration round_trip) {
+  if (suspension_round_ && has_quorum()) {
+    const Round ended_round = certificates.get_ended_round();
+    return Resumption{ended_round + 2, ended_round >= *std::exchange(suspension_round_, {})};
+  }
   if (may_sign_) return std::nullopt;
   if (!last_unsafe_round_) {
     if (!has_quorum()) return std::nullopt;
@@ -55,7 +77,7 @@ std::optional<Round> RestartRule::try_finish(Instant now, const RoundCertificate
   const bool is_halted = now - last_progress_at_ > halt_timeout + 2 * round_trip;
   if (!has_record_ || !(has_caught_up || is_halted)) return std::nullopt;
   may_sign_ = true;
-  return last_unsafe_round_;
+  return Resumption{*last_unsafe_round_, *last_unsafe_round_ > Round()};
 }
 
 }  // namespace tuvalo::consensus

@@ -6,6 +6,9 @@
 //
 // A validator without a record gets one only from a chain that moves without it. A newcomer needs no exception, because
 // it has no voting stake until then (execution/validator_selection.hpp).
+//
+// A process that has lost its quorum may have been replaced by a standby, so it is suspended: it makes no vote,
+// proposal or promise until a quorum has answered a fresh nonce. The same bounds then cover what a standby has signed.
 #pragma once
 
 #include <set>
@@ -16,6 +19,9 @@
 namespace tuvalo::consensus {
 
 inline constexpr uint64_t max_promise_lead_rounds = 16;
+// After H + 2, a restarted process waits this many rounds before it promises. So a standby has promised nothing while
+// the chain has advanced by fewer rounds, and a process that only a halt has suspended keeps its turns as leader.
+inline constexpr uint64_t standby_margin_rounds = 3;
 
 class RestartRule {
  public:
@@ -25,6 +31,7 @@ class RestartRule {
   void enter_epoch(Instant now, CommitteePtr committee, std::optional<ValidatorIndex> own_index);
 
   bool may_sign() const { return may_sign_; }
+  bool is_inquiring() const { return !may_sign_ || suspension_round_; }
   // False while the safety record is lost or contradicted by a peer.
   bool has_record() const { return has_record_; }
   bool needs_response_from(ValidatorIndex peer) const { return !responders_.contains(peer); }
@@ -33,13 +40,21 @@ class RestartRule {
   void on_response(ValidatorIndex peer, const StatusResponse& response, bool is_contradicted);
   void on_block_finalized(Instant now, const Block& block);
 
-  // Returns H + 2 at the moment when signing becomes allowed, or round 0 if the epoch began after the restart.
-  // `certificates` are the highest learned, those of every response included.
-  std::optional<Round> try_finish(Instant now, const RoundCertificates& certificates, Height executed_height,
-                                  Duration round_trip);
+  // Returns true if the inquiry starts over, and so needs a new nonce. `ended_round` is the highest known.
+  bool on_quorum_lost(Round ended_round);
+
+  struct Resumption {
+    Round last_unsafe_round;  // H + 2, or round 0 if the epoch began after the restart
+    bool may_have_promised = false;
+  };
+  // Returns a value at the moment when the inquiry ends. `certificates` are the highest learned, those of every
+  // response included.
+  std::optional<Resumption> try_finish(Instant now, const RoundCertificates& certificates, Height executed_height,
+                                       Duration round_trip);
 
  private:
   bool has_quorum() const;
+  void start_over();
 
   CommitteePtr committee_;
   std::optional<ValidatorIndex> own_index_;
@@ -47,6 +62,7 @@ class RestartRule {
   bool may_sign_ = false;
   std::set<ValidatorIndex> responders_;     // only those with a record, since others may have forgotten certificates
   std::optional<Round> last_unsafe_round_;  // H + 2
+  std::optional<Round> suspension_round_;  // While it is suspended: the lowest H at which a standby may have promised.
   Instant last_progress_at_;
   // The first finalized block above H + 2, which was certified after the restart.
   std::optional<std::pair<Height, Round>> fresh_block_;
