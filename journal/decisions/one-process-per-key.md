@@ -21,9 +21,10 @@ A refused process exits once more than a third of stake refuses it, so faulty pe
 
 A replaced process was at first accepted again once its successor had gone, which got it [slashed](../bugs/a1-replaced-process-signs-again.md).
 
-A process that kept only a minority of its peers at first went on signing. A [lease](../bugs/a5-two-processes-sign-in-a-split.md) now suspends it.
+A process that kept only a minority of its peers at first went on signing. A [lease](../bugs/a5-two-processes-sign-in-a-split.md) now suspends its proposals and promises.
 
 ## What remains
 
+- In a split network both processes vote, which an equivocating leader can exploit.
 - A virtual machine that is cloned with its memory has the same id.
 - The simulator's processes state no id, so its twins remain as faulty as before, and it exercises the lease but not the refusals.

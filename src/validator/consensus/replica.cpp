@@ -264,7 +264,7 @@ Round Replica::get_finalized_round() const {
 // A slow executor holds the chain back by not voting. One that does not run at all, as during a snapshot
 // download, would gain nothing by that, so it leaves the limit to the peers that execute.
 bool Replica::is_voting() const {
-  if (!may_sign() || restart_.is_inquiring()) return false;
+  if (!may_sign()) return false;
   const auto keeps_up = [&](Height executed_height) {
     return finalizer_.get_newest_block()->height - std::min(executed_height, finalizer_.get_newest_block()->height) <=
            Height(health::max_execution_lag_blocks);

@@ -130,13 +130,14 @@ void Replica::try_finish_restart() {
     new_record_revision_ = revisions_.mark_changed();
   }
   if (!resumption) return;
-  const auto [last_unsafe_round, may_have_promised] = *resumption;
-  rules_.resume(epoch_->highest, last_unsafe_round);
+  const auto [last_unsafe_round, may_have_promised, is_restart] = *resumption;
   if (may_have_promised) {
     epoch_->first_leader_round =
         std::max(leader_round_limit_, last_unsafe_round + max_promise_lead_rounds) + 1;
     epoch_->first_promising_round = last_unsafe_round + standby_margin_rounds + 1;
   }
+  if (!is_restart) return;
+  rules_.resume(epoch_->highest, last_unsafe_round);
   revisions_.mark_changed();
   pacemaker_.enter_round(now_, RoundEnd::certified);
   spdlog::info("consensus signs again in epoch {}: votes after round {}, proposals from round {}", get_epoch(),

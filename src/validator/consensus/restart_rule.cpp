@@ -77,7 +77,7 @@ std::optional<RestartRule::Resumption> RestartRule::try_finish(Instant now, cons
   const bool is_halted = now - last_progress_at_ > halt_timeout + 2 * round_trip;
   if (!has_record_ || !(has_caught_up || is_halted)) return std::nullopt;
   may_sign_ = true;
-  return Resumption{*last_unsafe_round_, *last_unsafe_round_ > Round()};
+  return Resumption{*last_unsafe_round_, *last_unsafe_round_ > Round(), true};
 }
 
 }  // namespace tuvalo::consensus

@@ -7,8 +7,9 @@
 // A validator without a record gets one only from a chain that moves without it. A newcomer needs no exception, because
 // it has no voting stake until then (execution/validator_selection.hpp).
 //
-// A process that has lost its quorum may have been replaced by a standby, so it is suspended: it makes no vote,
-// proposal or promise until a quorum has answered a fresh nonce. The same bounds then cover what a standby has signed.
+// A process that has lost its quorum may have been replaced by a standby, so it is suspended: it makes no
+// proposal or promise until a quorum has answered a fresh nonce. The same bounds then cover those of a standby. It goes
+// on voting, because a quorum may reach it only through other validators.
 #pragma once
 
 #include <set>
@@ -46,6 +47,7 @@ class RestartRule {
   struct Resumption {
     Round last_unsafe_round;  // H + 2, or round 0 if the epoch began after the restart
     bool may_have_promised = false;
+    bool is_restart = false;
   };
   // Returns a value at the moment when the inquiry ends. `certificates` are the highest learned, those of every
   // response included.

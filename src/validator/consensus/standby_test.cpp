@@ -20,7 +20,7 @@ class Standby : public testing::Test {
       return is_cut(from, to) || is_cut(to, from) ? std::nullopt : std::optional(Duration());
     };
     swarm.on_broadcast = [this](size_t from, const Message& message) {
-      if (const auto* vote = std::get_if<Vote>(&message)) voted_rounds[from].insert(vote->statement.round);
+      if (const auto* proposal = std::get_if<Proposal>(&message)) led_rounds[from].insert(proposal->block->round);
     };
     for (size_t index = 0; index < second_process; ++index) swarm.start(index);
     swarm.run_for(2s);
@@ -43,40 +43,42 @@ class Standby : public testing::Test {
 
   void TearDown() override {
     EXPECT_EQ(swarm.auditor.get_violation(), "");
-    EXPECT_FALSE(voted_rounds[first_process].empty());
-    EXPECT_FALSE(voted_rounds[second_process].empty());
-    for (const Round round : voted_rounds[second_process])
-      ASSERT_FALSE(voted_rounds[first_process].contains(round)) << "both voted in round " << round.value;
+    for (const size_t process : {first_process, second_process}) {
+      EXPECT_FALSE(led_rounds[process].empty());
+      for (const auto& [slot, incarnation] : swarm.nodes[process].promise_incarnations) led_rounds[process].insert(slot.second);
+    }
+    for (const Round round : led_rounds[second_process])
+      ASSERT_FALSE(led_rounds[first_process].contains(round)) << "both proposed or promised for round " << round.value;
   }
 
   Swarm swarm{{.stakes = {{1, 3, 3, 3, 1}}, .twins = {0}}};
   std::map<size_t, size_t> chosen_processes;  // by peer
-  std::map<size_t, std::set<Round>> voted_rounds;
+  std::map<size_t, std::set<Round>> led_rounds;  // by node index
 };
 
-TEST_F(Standby, AProcessThatKeepsOnlyAMinorityOfPeersStopsVoting) {
+TEST_F(Standby, AProcessThatKeepsOnlyAMinorityOfPeersStopsLeading) {
   move_peers({1, 2, 3}, second_process);
   start_standby();
   swarm.run_for(5s);
-  EXPECT_FALSE(is_voting(first_process));
-  EXPECT_FALSE(swarm.nodes[first_process].consensus->get_promise_round());
+  EXPECT_GT(swarm.get_height(first_process), Height(100));
 }
 
-TEST_F(Standby, APausedProcessRepeatsNoRoundOfAStandbyThatItsPeersHaveForgotten) {
-  swarm.nodes[first_process].paused_until = swarm.get_now() + 5s;
+TEST_F(Standby, APausedProcessLeadsNoRoundOfAStandbyThatItsPeersHaveForgotten) {
+  swarm.nodes[first_process].paused_until = swarm.get_now() + 1h;
   move_peers({1, 2, 3, 4}, second_process);
   start_standby();
-  swarm.run_until([&] { return swarm.get_now() + 5ms >= swarm.nodes[first_process].paused_until; }, 5s);
+  const auto has_led_and_promised = [&] {
+    return !led_rounds[second_process].empty() && swarm.nodes[second_process].consensus->get_promise_round();
+  };
+  ASSERT_TRUE(swarm.run_until(has_led_and_promised, 10s));
+  swarm.run_for(10ms);
   for (size_t index = 1; index <= second_process; ++index) swarm.crash(index);
   chosen_processes.clear();
   for (size_t index = 1; index < second_process; ++index) swarm.start(index);
+  swarm.nodes[first_process].paused_until = swarm.get_now();
 
-  ASSERT_TRUE(swarm.run_until([&] { return voted_rounds[first_process].upper_bound(*voted_rounds[second_process].rbegin()) != voted_rounds[first_process].end(); }, 3s));
-  const auto has_promised = [&](const auto& entry) {
-    return swarm.nodes[second_process].promise_incarnations.contains(entry.first);
-  };
-  swarm.run_for(2s);
-  EXPECT_TRUE(std::ranges::none_of(swarm.nodes[first_process].promise_incarnations, has_promised));
+  const size_t led_count = led_rounds[first_process].size();
+  EXPECT_TRUE(swarm.run_until([&] { return led_rounds[first_process].size() > led_count + 2; }, 10s));
 }
 
 }  // namespace
