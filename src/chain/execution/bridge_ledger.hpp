@@ -42,7 +42,7 @@ struct BridgeView {
   protocol::ChainId chain_id{};
   protocol::Height height;
   bool is_current = false;  // If false, the chain may have withdrawals and sets that this view lacks.
-  bool is_live = false;  // whether the validator has executed a recent block
+  bool is_live = false;     // whether the validator has executed a recent block
   std::optional<protocol::ValidatorIndex> validator_index;  // of the validator that answers, if it is a member
   uint64_t inflow_micro_usd = 0;
   uint64_t withdrawal_count = 0;
@@ -53,10 +53,11 @@ struct BridgeView {
   BridgeSets sets;
   std::map<protocol::ValidatorIndex, protocol::BridgeReport> reports;
   std::vector<DepositStatus> deposit_statuses;
-  std::optional<uint64_t> last_deposit_id;  // the highest that is credited
+  std::optional<uint64_t> last_deposit_id;         // the highest that is credited
   std::vector<protocol::PublicKey> resigned_keys;  // the consensus keys of validators whose operators asked to leave
-  TUVALO_FIELDS(chain_id, height, is_current, is_live, validator_index, inflow_micro_usd, withdrawal_count, withdrawal_root,
-                evicted_withdrawals, withdrawals, sets, reports, deposit_statuses, last_deposit_id, resigned_keys)
+  TUVALO_FIELDS(chain_id, height, is_current, is_live, validator_index, inflow_micro_usd, withdrawal_count,
+                withdrawal_root, evicted_withdrawals, withdrawals, sets, reports, deposit_statuses, last_deposit_id,
+                resigned_keys)
 };
 
 // A chain is "connected" from the first block in which a quorum has sent a BridgeReport.

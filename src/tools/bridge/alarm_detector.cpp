@@ -27,8 +27,7 @@ AlarmDetector::Findings AlarmDetector::compare_statements(const Observations& ob
   }
   for (auto set = std::next(history.sets.begin()); set != history.sets.end(); ++set) {
     if (observations.is_genuine(set->first, set->second.members)) continue;
-    std::string description =
-        fmt::format("the chain never had the set of the handover to epoch {}", set->first);
+    std::string description = fmt::format("the chain never had the set of the handover to epoch {}", set->first);
     if (observations.sets.contains(set->first)) return {description};
     // An EVM node with an old head shows handovers to sets that the chain has since evicted.
     findings.suspicions[description] =
@@ -49,7 +48,8 @@ Verdict AlarmDetector::judge_observations(const Observations& observations, Vali
   if (contradiction) return {.alarm = std::move(contradiction)};
   // Its state lacks every later statement, and the remaining validators guard the contract.
   if (validator_state == ValidatorState::resigned) suspicions.clear();
-  std::erase_if(alarm_timers_, [&, &current = suspicions](const auto& entry) { return !current.contains(entry.first); });
+  std::erase_if(alarm_timers_,
+                [&, &current = suspicions](const auto& entry) { return !current.contains(entry.first); });
   if (suspicions.empty()) hold_timer_ = {};
 
   const Duration timeout = static_cast<int64_t>(observations.contract->summary.dispute_s) * Duration(1s) / 4;

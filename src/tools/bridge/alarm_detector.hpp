@@ -24,8 +24,8 @@ struct Verdict {
 class AlarmDetector {
  public:
   // Unless `is_contract_current`, the EVM node's lag may explain a deficit or a past epoch's handover.
-  Verdict judge_observations(const Observations& observations, ValidatorState validator_state,
-                             bool is_contract_current, TimePoint now);
+  Verdict judge_observations(const Observations& observations, ValidatorState validator_state, bool is_contract_current,
+                             TimePoint now);
 
  private:
   // It keeps its value while it is paused, so that intermittent errors cannot postpone a lock or a hold forever.
@@ -44,7 +44,7 @@ class AlarmDetector {
 
   Findings compare_statements(const Observations& observations, bool is_contract_current);
 
-  ContractStatePtr checked_contract_;  // the last state whose checkpoints were all genuine
+  ContractStatePtr checked_contract_;          // the last state whose checkpoints were all genuine
   std::map<std::string, Timer> alarm_timers_;  // by suspicion
   Timer hold_timer_;
 };

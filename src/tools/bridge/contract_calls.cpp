@@ -65,9 +65,8 @@ Result<Bytes> encode_signed_call(const Statement& statement, const BridgeSet& ne
                                  const Signatures& signatures, uint64_t lock_stake_bps) {
   Wide total_stake = 0;
   for (const execution::BridgeMember& member : signers) total_stake += member.stake.value;
-  const Wide required_stake = is_veto(statement.kind)
-                                  ? (total_stake * lock_stake_bps + basis_points - 1) / basis_points
-                                  : 2 * total_stake / 3 + 1;
+  const Wide required_stake = is_veto(statement.kind) ? (total_stake * lock_stake_bps + basis_points - 1) / basis_points
+                                                      : 2 * total_stake / 3 + 1;
   Wide signed_stake = 0;
   std::vector<AbiValue> entries;
   for (size_t index = 0; index < signers.size() && signed_stake < required_stake; ++index) {

@@ -44,7 +44,7 @@ std::array<uint64_t, 8> list_counters(const ContractHistory& history) {
           history.deposits.size(),
           history.checkpoint_count,
           history.total_paid_micro_usd,
- history.hold_count};
+          history.hold_count};
 }
 
 }  // namespace

@@ -27,7 +27,7 @@ net::HttpResponse describe_status(const SharedState& shared) {
   json::array problems;
   for (const auto& [activity, cause] : shared.problems) problems.emplace_back(activity);
   json::object body{{"is_ready", observations.has_validator_state},
-{"hold_reason", observations.hold_reason ? json::value(*observations.hold_reason) : nullptr},
+                    {"hold_reason", observations.hold_reason ? json::value(*observations.hold_reason) : nullptr},
                     {"problems", std::move(problems)},
                     {"relayer_address", evm::format_data(shared.evm_key.get_address())}};
   if (!observations.has_validator_state) return make_json_response(body);
@@ -118,7 +118,8 @@ HttpResult route_request(SharedState& shared, const net::HttpRequest& request) {
   if (is_page) return serve_withdrawals(shared.observations, request);
   if (request.method != "GET" || !request.path.starts_with(withdrawal_path_prefix))
     return make_http_error(404, "a bridge process has no such endpoint");
-  if (!shared.observations.has_validator_state) return make_http_error(503, "this process has not read both chains yet");
+  if (!shared.observations.has_validator_state)
+    return make_http_error(503, "this process has not read both chains yet");
   return describe_withdrawal(shared, std::string_view(request.path).substr(withdrawal_path_prefix.size()));
 }
 

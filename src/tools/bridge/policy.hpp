@@ -11,15 +11,15 @@ using TimePoint = std::chrono::steady_clock::time_point;
 // What the process knows of the two chains.
 struct Observations {
   WithdrawalLog log;
-  ContractStatePtr contract;  // Null until the EVM node has answered, and no function below may be called.
+  ContractStatePtr contract;         // Null until the EVM node has answered, and no function below may be called.
   bool has_validator_state = false;  // If false, the process only holds.
-  uint64_t withdrawal_count = 0;  // the prefix of `log` that matched the validator's root
-  execution::BridgeSets sets;     // every set that the validator has shown
+  uint64_t withdrawal_count = 0;     // the prefix of `log` that matched the validator's root
+  execution::BridgeSets sets;        // every set that the validator has shown
   // What the chain has credited beyond the contract's deposits and its other funds.
   uint64_t deficit_micro_usd = 0;
   std::optional<uint64_t> conflicting_deposit_id;  // of this generation, and credited with other contents
   std::optional<std::string> alarm;                // why the contract must be locked
-  std::optional<std::string> hold_reason;  // why it must be held
+  std::optional<std::string> hold_reason;          // why it must be held
 
   bool is_genuine(const Checkpoint& checkpoint) const;
   bool is_genuine(Epoch epoch, const BridgeSet& set) const;

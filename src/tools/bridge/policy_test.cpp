@@ -24,7 +24,8 @@ class PolicyTest : public testing::Test {
   }
   Checkpoint make_checkpoint(uint64_t count) const { return {count, observations.log.compute_root(count), 1'000}; }
   std::string find_alarm(Duration time, bool is_contract_current = true) {
-    const Verdict verdict = detector.judge_observations(observe(), validator_state, is_contract_current, TimePoint() + time);
+    const Verdict verdict =
+        detector.judge_observations(observe(), validator_state, is_contract_current, TimePoint() + time);
     observations.hold_reason = verdict.hold_reason;
     return verdict.alarm.value_or("none");
   }

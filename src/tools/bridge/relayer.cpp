@@ -40,7 +40,8 @@ Result<> Relayer::poll() {
   const ContractStatePtr contract = observations.contract;
   if (!contract) return {};
   const std::tuple inputs(contract, observations.withdrawal_count, observations.sets.size(),
-                          observations.deficit_micro_usd, observations.has_validator_state, observations.alarm.has_value(), observations.hold_reason.has_value());
+                          observations.deficit_micro_usd, observations.has_validator_state,
+                          observations.alarm.has_value(), observations.hold_reason.has_value());
   if (std::exchange(task_inputs_, inputs) != inputs)
     tasks_ = list_relay_tasks(observations, shared_.config.checkpoint_interval);
   const auto is_checkpoint = [](const RelayTask& task) {

@@ -75,7 +75,11 @@ Result<> run_bridge(const Config& config) {
   const std::array threads{
       start_polling(shared, "evm", config.poll_interval, [&] { return poll_contract(shared, reader); }),
       start_polling(shared, "validator", watch_interval, [&] { return watcher.poll(); }),
-      start_polling(shared, "verdict", watch_interval, [&] { watcher.update_verdict(); return Result<>(); }),
+      start_polling(shared, "verdict", watch_interval,
+                    [&] {
+                      watcher.update_verdict();
+                      return Result<>();
+                    }),
       start_polling(shared, "relay", relay_interval, [&] { return relayer.poll(); })};
   shutdown.wait();
   return {};

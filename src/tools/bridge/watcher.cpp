@@ -106,8 +106,8 @@ void Watcher::update_verdict() {
   observations.conflicting_deposit_id.reset();
   if (conflict_ && conflict_->first >= contract.history.earlier_generations_deposit_count)
     observations.conflicting_deposit_id = conflict_->second;
-  const bool is_contract_current = !shared_.problems.contains("evm") &&
-      net::SystemClock().get_wall_time_ms() / 1000 <= contract.head.time_s + max_head_age_s;
+  const bool is_contract_current = !shared_.problems.contains("evm") && net::SystemClock().get_wall_time_ms() / 1000 <=
+                                                                            contract.head.time_s + max_head_age_s;
   const ValidatorState validator_state =
       steady_clock::now() - answer_time_ > max_answer_age ? ValidatorState::unreachable : validator_state_;
   const auto [alarm, hold_reason] =
@@ -146,7 +146,8 @@ Result<ValidatorState> Watcher::compare_chains(const ContractStatePtr& contract)
   if (!observations.contract) observations.contract = contract;
   observations.has_validator_state = true;
   conflict_.reset();
-  if (last_conflict_index_) conflict_.emplace(*last_conflict_index_, contract->history.deposits.at(*last_conflict_index_).id);
+  if (last_conflict_index_)
+    conflict_.emplace(*last_conflict_index_, contract->history.deposits.at(*last_conflict_index_).id);
   observations.withdrawal_count = std::max(observations.withdrawal_count, view.withdrawal_count);
   observations.sets.insert(view.sets.begin(), view.sets.end());
   observations.deficit_micro_usd = compute_deficit(*contract, first_index, view);

@@ -39,7 +39,7 @@ class Watcher {
   // SharedState::mutex guards these.
   AlarmDetector detector_;
   ValidatorState validator_state_ = ValidatorState::unreachable;
-  TimePoint answer_time_;  // of `validator_state_`
+  TimePoint answer_time_;                                // of `validator_state_`
   std::optional<std::pair<size_t, uint64_t>> conflict_;  // the index and id of the last conflicting deposit
 
   bool is_view_current_ = false;

@@ -123,8 +123,7 @@ bool Replica::contradicts_record(const LatestSignatures& signatures) {
 void Replica::try_finish_restart() {
   if (rules_.get_epoch() != get_epoch()) return;
   const bool had_record = has_record();
-  const auto resumption =
-      restart_.try_finish(now_, epoch_->highest, executed_height_, peers_.get_quorum_round_trip());
+  const auto resumption = restart_.try_finish(now_, epoch_->highest, executed_height_, peers_.get_quorum_round_trip());
   if (has_record() && !had_record) {
     rules_.raise_lock(epoch_->highest);
     new_record_revision_ = revisions_.mark_changed();
@@ -132,8 +131,7 @@ void Replica::try_finish_restart() {
   if (!resumption) return;
   const auto [last_unsafe_round, may_have_promised, is_restart] = *resumption;
   if (may_have_promised) {
-    epoch_->first_leader_round =
-        std::max(leader_round_limit_, last_unsafe_round + max_promise_lead_rounds) + 1;
+    epoch_->first_leader_round = std::max(leader_round_limit_, last_unsafe_round + max_promise_lead_rounds) + 1;
     epoch_->first_promising_round = last_unsafe_round + standby_margin_rounds + 1;
   }
   if (!is_restart) return;

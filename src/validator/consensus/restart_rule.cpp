@@ -58,8 +58,8 @@ bool RestartRule::has_quorum() const {
   return committee_->is_reached(Threshold::quorum, stake);
 }
 
-std::optional<RestartRule::Resumption> RestartRule::try_finish(Instant now, const RoundCertificates& certificates, Height executed_height,
-                                             Duration round_trip) {
+std::optional<RestartRule::Resumption> RestartRule::try_finish(Instant now, const RoundCertificates& certificates,
+                                                               Height executed_height, Duration round_trip) {
   if (suspension_round_ && has_quorum()) {
     const Round ended_round = certificates.get_ended_round();
     return Resumption{ended_round + 2, ended_round >= *std::exchange(suspension_round_, {})};

@@ -64,7 +64,7 @@ class RestartRule {
   bool may_sign_ = false;
   std::set<ValidatorIndex> responders_;     // only those with a record, since others may have forgotten certificates
   std::optional<Round> last_unsafe_round_;  // H + 2
-  std::optional<Round> suspension_round_;  // While it is suspended: the lowest H at which a standby may have promised.
+  std::optional<Round> suspension_round_;   // While it is suspended: the lowest H at which a standby may have promised.
   Instant last_progress_at_;
   // The first finalized block above H + 2, which was certified after the restart.
   std::optional<std::pair<Height, Round>> fresh_block_;

@@ -45,14 +45,15 @@ class Standby : public testing::Test {
     EXPECT_EQ(swarm.auditor.get_violation(), "");
     for (const size_t process : {first_process, second_process}) {
       EXPECT_FALSE(led_rounds[process].empty());
-      for (const auto& [slot, incarnation] : swarm.nodes[process].promise_incarnations) led_rounds[process].insert(slot.second);
+      for (const auto& [slot, incarnation] : swarm.nodes[process].promise_incarnations)
+        led_rounds[process].insert(slot.second);
     }
     for (const Round round : led_rounds[second_process])
       ASSERT_FALSE(led_rounds[first_process].contains(round)) << "both proposed or promised for round " << round.value;
   }
 
   Swarm swarm{{.stakes = {{1, 3, 3, 3, 1}}, .twins = {0}}};
-  std::map<size_t, size_t> chosen_processes;  // by peer
+  std::map<size_t, size_t> chosen_processes;     // by peer
   std::map<size_t, std::set<Round>> led_rounds;  // by node index
 };
 
@@ -64,7 +65,7 @@ TEST_F(Standby, AProcessThatKeepsOnlyAMinorityOfPeersStopsLeading) {
 }
 
 TEST_F(Standby, APausedProcessLeadsNoRoundOfAStandbyThatItsPeersHaveForgotten) {
-  swarm.nodes[first_process].paused_until = swarm.get_now() + 1h;
+  const Instant wake_time = swarm.nodes[first_process].paused_until = swarm.get_now() + 12s;
   move_peers({1, 2, 3, 4}, second_process);
   start_standby();
   const auto has_led_and_promised = [&] {
@@ -74,8 +75,8 @@ TEST_F(Standby, APausedProcessLeadsNoRoundOfAStandbyThatItsPeersHaveForgotten) {
   swarm.run_for(10ms);
   for (size_t index = 1; index <= second_process; ++index) swarm.crash(index);
   chosen_processes.clear();
+  swarm.run_for(wake_time - swarm.get_now());
   for (size_t index = 1; index < second_process; ++index) swarm.start(index);
-  swarm.nodes[first_process].paused_until = swarm.get_now();
 
   const size_t led_count = led_rounds[first_process].size();
   EXPECT_TRUE(swarm.run_until([&] { return led_rounds[first_process].size() > led_count + 2; }, 10s));
