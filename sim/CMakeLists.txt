@@ -72,3 +72,7 @@ add_executable(withholding_test load_generator.cpp withholding_test.cpp)
 tuvalo_add_weakened_witness_rule(withholding_test)
 target_link_libraries(withholding_test PRIVATE simulator swarm GTest::gmock GTest::gtest_main)
 gtest_discover_tests(withholding_test DISCOVERY_MODE PRE_TEST TEST_PREFIX sim. PROPERTIES TIMEOUT 900)
+
+add_executable(gateway_sim_test gateway_bot.cpp gateway_host.cpp gateway_test.cpp)
+target_link_libraries(gateway_sim_test PRIVATE simulator swarm tuvalo_gateway GTest::gmock GTest::gtest_main)
+gtest_discover_tests(gateway_sim_test DISCOVERY_MODE PRE_TEST TEST_PREFIX sim. PROPERTIES TIMEOUT 900)

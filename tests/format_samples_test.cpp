@@ -215,7 +215,7 @@ TEST_F(FormatSamplesTest, GatewayJournalOpens) {
     ASSERT_EQ(store.get_orders().size(), 2);
     EXPECT_EQ(store.find_order_by_name("order-1")->filled_size, protocol::Size(4));
     EXPECT_EQ(store.get_trades().at(0).stealth_address, crypto::StealthAddress{7});
-    EXPECT_EQ(store.get_pending_actions().at(0).placed_order_id, 2);
+    EXPECT_EQ(store.get_actions().list_actions().at(0).placed_order_id, 2);
   }
 }
 

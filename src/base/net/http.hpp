@@ -51,6 +51,8 @@ class WebSocket {
   virtual void send(std::string message) = 0;
   // Sends what is queued, then closes.
   virtual void close() = 0;
+  // Closes without waiting for the client.
+  virtual void abort() = 0;
 };
 
 // All are optional and run on a server thread, one at a time for one connection.

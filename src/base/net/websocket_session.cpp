@@ -37,12 +37,12 @@ class WebSocketSession : public std::enable_shared_from_this<WebSocketSession> {
     if (!std::exchange(is_closing_, true) && queue_.empty()) write_next();
   }
 
- private:
   void abort() {
     is_closing_ = true;
     beast::close_socket(stream_.next_layer());
   }
 
+ private:
   void report_backlog() {
     const size_t backlog_bytes = queued_bytes_ / backlog_unit_bytes * backlog_unit_bytes;
     if (std::exchange(reported_bytes_, backlog_bytes) == backlog_bytes) return;
@@ -108,6 +108,12 @@ class WebSocketHandle final : public WebSocket {
   void close() override {
     mailbox_->post([weak_session = session_] {
       if (const auto session = weak_session.lock()) session->close();
+    });
+  }
+
+  void abort() override {
+    mailbox_->post([weak_session = session_] {
+      if (const auto session = weak_session.lock()) session->abort();
     });
   }
 

@@ -1,6 +1,5 @@
 #include "exchange/decimal.hpp"
 #include "gateway/routes.hpp"
-#include "gateway/statement_service.hpp"
 
 namespace tuvalo::gateway {
 namespace {
@@ -141,10 +140,6 @@ ApiResult<json::value> close_streams(Services& services, const Parameters& /*par
   return json::object();
 }
 
-ApiResult<> get_statement(Services& services, const Parameters& /*parameters*/, const Reply& reply) {
-  return services.statement.read(reply);
-}
-
 // Reads after the reply show the effect of every request that arrived before `time`.
 ApiResult<> wait_for_barrier(Services& services, const Parameters& /*parameters*/, const Reply& reply) {
   services.account.wait_for_earlier_requests(
@@ -197,7 +192,6 @@ void add_account_routes(Routes& routes) {
       {"DELETE /fapi/v1/listenKey", {Access::api_key, make_query_handler(close_streams)}},
       {"POST /tuvalo/v1/acknowledgeOutage", {Access::signature, make_query_handler(acknowledge_outage)}},
       {"GET /tuvalo/v1/barrier", {Access::signature, wait_for_barrier}},
-      {"GET /tuvalo/v1/statement", {Access::signature, get_statement}},
   });
 }
 

@@ -30,10 +30,10 @@ constexpr LocalOrderId order_id_clock_offset = 3'200'000'000'000'000;
 constexpr LocalOrderId min_order_id_step = uint64_t{1} << 24;
 constexpr LocalOrderId order_id_step_range = uint64_t{1} << 36;
 
-LocalOrderId choose_first_order_id(LocalOrderId next_journal_id, uint64_t time_us) {
+LocalOrderId choose_first_order_id(LocalOrderId next_journal_id, uint64_t time_us, crypto::RandomSource& random) {
   if (order_id_clock_offset + time_us > next_journal_id) return order_id_clock_offset + time_us;
   // The clock was set back. A random step keeps apart the runs that start from copies of one journal.
-  return next_journal_id + min_order_id_step + crypto::get_system_random().generate_u64() % order_id_step_range;
+  return next_journal_id + min_order_id_step + random.generate_u64() % order_id_step_range;
 }
 
 protocol::MarketId find_highest_market(const protocol::AccountUpdate& update) {
@@ -117,16 +117,18 @@ Result<> AccountService::open_journal(const Path& directory, const crypto::Secre
   if (previous.chain_id != chain_id || previous.account != account_) {
     return make_error("{} belongs to another chain or account; use another data_directory", directory.string());
   }
-  open_archive_ = std::bind_front(UsedIdArchive::open, directory / "used-ids", key);
+  // The directory's name is from release 0.5.0, in which it held only ids.
+  open_archive_ = std::bind_front(RowArchive::open, std::cref(environment_.platform), directory / "used-ids", key);
+  environment_.statement.set_directory(directory / "statement", key);
   if (const uint64_t batch_count = store_.get_archived_batch_count(); batch_count > 0) {
     const auto add_advice = [&](const Error& error) { return make_damaged_journal_error(error.message, directory); };
     archive_ = TUVALO_TRY(open_archive_(batch_count).map_error(add_advice));
   }
-  apply(GatewayStarted{previous.chain_id, account_, choose_first_order_id(previous.next_order_id, get_time_us())});
+  apply(GatewayStarted{previous.chain_id, account_,
+                       choose_first_order_id(previous.next_order_id, get_time_us(), get_random())});
   if (!store_.has_started_numbering()) apply(NumberingStarted{});
   if (!store_.has_chain_row_ids()) apply(ChainRowIdsStarted{});
   if (store_.needs_earlier_history_gap()) apply(EarlierHistoryMissed{get_time_ms()});
-  store_.reserve_indexes();
   return {};
 }
 
@@ -134,8 +136,8 @@ void AccountService::add_to_client() {
   first_head_height_ = get_status().height;
   set_timer(tick_interval);
   client::AccountOptions options{*key_, account_, store_.get_delivered_height()};
-  for (const PendingAction& pending : store_.get_pending_actions()) {
-    if (const std::optional<client::SignedAction> action = store_.find_signed_action(pending)) {
+  for (const PendingAction& pending : store_.get_actions().list_actions()) {
+    if (const std::optional<client::SignedAction> action = store_.get_actions().find_signed_action(pending)) {
       // After a change of key, the old key's actions can only be waited for.
       const bool is_resendable = !pending.is_refused && action->bundle->signer == key_->get_public_key();
       options.unresolved_actions.push_back({*action, pending.sequence, !is_resendable});
@@ -154,7 +156,7 @@ void AccountService::set_timer(Duration delay) {
 }
 
 void AccountService::end_idle_period() {
-  activity_time_ = environment_.clock.get_now();
+  activity_time_ = get_now();
   if (std::exchange(is_idle_, false) && !is_closed_) set_timer(tick_interval);
 }
 
@@ -165,7 +167,7 @@ bool AccountService::has_pending_work() const {
 }
 
 void AccountService::tick() {
-  const Instant now = environment_.clock.get_now();
+  const Instant now = get_now();
   while (!waiters_.empty() && waiters_.begin()->second.deadline <= now)
     complete(waiters_.begin()->first, make_timeout_error());
   synchronize();
@@ -173,8 +175,7 @@ void AccountService::tick() {
     report_start_error(ErrorCode::not_authorized, {"the key in key_file is revoked, expired or was never authorized"});
   if (!held_events_.empty()) connection_->refresh_markets();
   requests_.poll(now);
-  archive_used_ids();
-  store_.reserve_indexes();
+  start_archival();
   sync_journal();
   is_idle_ = settings_.is_hosted && now - activity_time_ > idle_delay && !has_pending_work() &&
              (journal_.close_idle_file() || has_failed_);
@@ -191,7 +192,7 @@ void AccountService::report_start_error(ErrorCode code, const Error& error) {
 
 ApiResult<> AccountService::take_action_credit(size_t action_count, bool lowers_risk) {
   if (!settings_.max_action_rate) return {};
-  const Instant now = environment_.clock.get_now();
+  const Instant now = get_now();
   const Instant end_time =
       std::max(credit_end_time_, now) + Duration(1s) * static_cast<int64_t>(action_count) / *settings_.max_action_rate;
   if (end_time - now > (lowers_risk ? 2 : 1) * action_burst_duration) {
@@ -211,7 +212,7 @@ void AccountService::sync_journal() {
     if (store_.get_next_order_id() > next_id) sync_journal();
     complete_condition_waiters();
     publish_durable_changes();
-    requests_.poll(environment_.clock.get_now());
+    requests_.poll(get_now());
   });
 }
 
@@ -227,7 +228,7 @@ void AccountService::wait_until_durable(LocalOrderId id, CompletionHandler on_do
 
 void AccountService::enqueue(QueuedRequest request) {
   if (is_closed_) return request.reply(tl::unexpected(*refusal_));
-  requests_.add(std::move(request), environment_.clock.get_now() + request_timeout_);
+  requests_.add(std::move(request), get_now() + request_timeout_);
 }
 
 LocalOrderId AccountService::add_queued_order(const protocol::PlaceOrder& order, const std::string& name) {
@@ -275,7 +276,7 @@ ApiResult<> AccountService::check_submission(const protocol::TradingAction& acti
                           "The gateway reaches too few validators to load the account. Nothing was sent.");
   }
   if (has_failed_) return make_api_error(ErrorCode::unavailable, "{} Nothing was sent.", refusal_->message);
-  if (store_.get_pending_action_count() >= max_unresolved_action_count) {
+  if (store_.get_actions().get_action_count() >= max_unresolved_action_count) {
     return make_api_error(ErrorCode::overloaded, "{} actions await their outcome. Nothing was sent.",
                           max_unresolved_action_count);
   }
@@ -329,8 +330,8 @@ void AccountService::add_submission(Submission submission, ProgressHandler on_pr
   unsent_entries_.push_back({{}, std::move(submission.order_name), time_us});
   pending_settings_.add_action(tag, action);
   waiters_.emplace_hint(waiters_.end(), tag,
-                        Waiter{environment_.clock.get_now() + request_timeout_, submission.market,
-                               submission.reply_stage, submission.changed_order_id, std::move(on_progress)});
+                        Waiter{get_now() + request_timeout_, submission.market, submission.reply_stage,
+                               submission.changed_order_id, std::move(on_progress)});
   if (order != nullptr) unsynced_order_heights_.push_back(get_status().height);
 }
 
@@ -391,8 +392,8 @@ void AccountService::wait_for_outcome(LocalOrderId id, CompletionHandler on_done
 
 void AccountService::wait_for_earlier_requests(const CompletionHandler& on_done) {
   const auto wait_for_actions = [this, on_done] {
-    const auto have_outcomes = [this, sequence = store_.get_last_sequence()] {
-      return !store_.has_pending_action_up_to(sequence) && is_synchronized();
+    const auto have_outcomes = [this, sequence = store_.get_actions().get_last_sequence()] {
+      return !store_.get_actions().has_action_up_to(sequence) && is_synchronized();
     };
     wait_for_condition(have_outcomes, [this, on_done](bool is_satisfied) {
       on_done(is_satisfied ? ApiResult<>() : make_timeout_error());
@@ -409,12 +410,11 @@ void AccountService::wait_for_earlier_requests(const CompletionHandler& on_done)
 void AccountService::wait_for_condition(std::function<bool()> is_satisfied, std::function<void(bool)> on_end) {
   if (is_closed_) return on_end(false);
   if (is_satisfied()) return on_end(true);
-  condition_waiters_.push_back(
-      {environment_.clock.get_now() + request_timeout_, std::move(is_satisfied), std::move(on_end)});
+  condition_waiters_.push_back({get_now() + request_timeout_, std::move(is_satisfied), std::move(on_end)});
 }
 
 void AccountService::complete_condition_waiters() {
-  const Instant now = environment_.clock.get_now();
+  const Instant now = get_now();
   for (ConditionWaiter& waiter : std::exchange(condition_waiters_, {})) {
     if (const bool is_satisfied = !is_closed_ && waiter.is_satisfied();
         is_satisfied || is_closed_ || waiter.deadline <= now) {
@@ -512,7 +512,7 @@ void AccountService::on_unknown(const client::OrderRef& order, client::UnknownCa
 void AccountService::resolve_action(const client::OrderRef& order, const ApiResult<Progress>& progress) {
   complete(order.tag, progress);
   if (pending_settings_.resolve_action(order.tag, progress == Progress::executed)) {
-    requests_.poll(environment_.clock.get_now());
+    requests_.poll(get_now());
   }
 }
 
@@ -561,10 +561,6 @@ void AccountService::fail(const Error& error) {
   refusal_ = ApiError{ErrorCode::unavailable, fmt::format("The account has stopped: {}.", error.message)};
   environment_.streams.set_user_stream_error(refusal_);
   environment_.on_failure(error);
-}
-
-uint64_t AccountService::get_time_us() {
-  return std::chrono::duration_cast<Duration>(std::chrono::system_clock::now().time_since_epoch()).count();
 }
 
 }  // namespace tuvalo::gateway

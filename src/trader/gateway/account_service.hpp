@@ -7,8 +7,10 @@
 //
 // account_service.cpp holds the actions and their outcomes, account_service_sync.cpp keeps the store up to date with
 // the chain, account_service_reads.cpp holds the reads and the stream events that need them, and
-// account_service_names.cpp decides whether a name is taken.
+// account_service_lookups.cpp finds orders, and moves old rows to the archive.
 #pragma once
+
+#include <list>
 
 #include "gateway/chain_connection.hpp"
 #include "gateway/config.hpp"
@@ -16,9 +18,9 @@
 #include "gateway/journal.hpp"
 #include "gateway/pending_settings.hpp"
 #include "gateway/request_queue.hpp"
+#include "gateway/row_archive.hpp"
 #include "gateway/statement_service.hpp"
 #include "gateway/stream_hub.hpp"
-#include "gateway/used_id_archive.hpp"
 
 namespace tuvalo::gateway {
 
@@ -43,8 +45,9 @@ struct Submission {
 
 struct AccountEnvironment {
   net::Loop& loop;
-  JournalEnvironment disk;
-  const Clock& clock;
+  const Platform& platform;
+  TaskRunner& sync_runner;
+  TaskRunner& compaction_runner;  // Also writes the archive.
   UserStream& streams;
   StatementService& statement;
   // Exactly one of these is called first. After `on_failure` nothing more is sent.
@@ -67,10 +70,12 @@ class AccountService final : private AccountListener {
       : environment_(std::move(environment)),
         settings_(settings),
         request_timeout_(settings.request_timeout),
-        journal_(environment_.disk, environment_.loop, [this](const Error& error) {
-          // open() runs on another thread.
-          is_open_ ? fail(error) : environment_.loop.post([this, error] { fail(error); });
-        }) {}
+        journal_({environment_.platform.file_system, environment_.sync_runner, environment_.compaction_runner,
+                  environment_.platform.random},
+                 environment_.loop, [this](const Error& error) {
+                   // open() runs on another thread.
+                   is_open_ ? fail(error) : environment_.loop.post([this, error] { fail(error); });
+                 }) {}
 
   [[nodiscard]] Result<> open(const Path& journal_directory, const crypto::SecretKey& journal_key,
                               const protocol::ChainId& chain_id, const crypto::SigningKey& key,
@@ -93,8 +98,16 @@ class AccountService final : private AccountListener {
   client::ClientStatus get_status() const { return connection_->get_status(); }
   // A ClientState's name, `synchronizing` or `unauthorized`.
   std::string_view get_state_name() const;
-  uint64_t get_time_ms() const { return environment_.clock.get_wall_time_ms(); }
+  uint64_t get_time_ms() const { return environment_.platform.clock.get_wall_time_ms(); }
+  crypto::RandomSource& get_random() const { return environment_.platform.random; }
+  // Null until it has a batch.
+  std::shared_ptr<const RowArchive> get_archive() const { return archive_; }
 
+  // These four also search the archive, and return null for an unknown order. Do not keep the pointer across a task.
+  [[nodiscard]] ApiResult<const Order*> find_order(LocalOrderId id);
+  [[nodiscard]] ApiResult<const Order*> find_order_by_any_id(uint64_t local_or_chain_id);
+  // An archived order with the chain id `id` that had no effect, which resolve_order_name() does not look for.
+  [[nodiscard]] ApiResult<const Order*> find_ineffective_order(protocol::ClientOrderId id);
   // Also restores the name of an order that the gateway knew only from the chain. Returns null for an unused name, and
   // fails with `unseen_code` for the name of an accepted order that the store lacks.
   [[nodiscard]] ApiResult<const Order*> resolve_order_name(const std::string& name,
@@ -175,8 +188,14 @@ class AccountService final : private AccountListener {
   void on_connection_change() override;
 
   Result<> open_journal(const Path& directory, const crypto::SecretKey& key, const protocol::ChainId& chain_id);
-  ApiResult<bool> is_archived_id(protocol::ClientOrderId id);
-  void archive_used_ids();
+  // Fails the service if `result` is an error.
+  template <class T>
+  ApiResult<T> check_archive_read(Result<T> result);
+  Order* keep_loaded_order(std::optional<Order> order);
+  ApiResult<ArchivedId> find_archived_id(protocol::ClientOrderId id);
+  void find_unlisted_orders_in_archive();
+  void start_archival();
+  void finish_archival(std::shared_ptr<RowArchive> archive, const RowBatch& batch);
   void load_account();
   void finish_load(const Result<protocol::AccountSnapshot>& snapshot, uint64_t invalidation_count);
   void apply_snapshot(const protocol::AccountSnapshot& snapshot);
@@ -220,7 +239,8 @@ class AccountService final : private AccountListener {
   void sync_journal();
   void start_account_read(const AccountHandler& on_read);
   void resolve_action(const client::OrderRef& order, const ApiResult<Progress>& progress);
-  static uint64_t get_time_us();
+  uint64_t get_time_us() const { return environment_.platform.get_wall_time_us(); }
+  Instant get_now() const { return environment_.platform.clock.get_now(); }
 
   AccountEnvironment environment_;
   AccountSettings settings_;
@@ -230,8 +250,10 @@ class AccountService final : private AccountListener {
   protocol::AccountId account_{};
   Journal journal_;
   OrderStore store_;
-  std::function<Result<UsedIdArchive>(uint64_t batch_count)> open_archive_;
-  std::optional<UsedIdArchive> archive_;  // Present once it has a batch.
+  std::function<Result<std::shared_ptr<RowArchive>>(uint64_t batch_count)> open_archive_;
+  std::shared_ptr<RowArchive> archive_;
+  std::list<Order> loaded_orders_;  // The last that were read from the archive.
+  Instant next_archival_time_;
   PendingSettings pending_settings_;
   RequestQueue requests_;
 

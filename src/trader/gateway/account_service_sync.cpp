@@ -12,6 +12,7 @@ constexpr Duration market_retry_delay = 100ms;
 constexpr Duration recovery_wait_timeout = 3s;
 constexpr Duration urgent_recovery_retry_delay = 100ms;
 constexpr Duration recovery_retry_delay = 2s;
+constexpr uint64_t max_observer_lag_blocks = 2'400;
 
 // The first epoch whose fills have numbers, or else the first that `verifier` does not know.
 protocol::Epoch find_first_numbered_epoch(const client::ChainVerifier& verifier) {
@@ -28,7 +29,7 @@ void AccountService::on_login(const protocol::AccountId& /*account*/, bool is_au
     unauthorized_since_.reset();
     has_logged_in_ = true;
   } else {
-    unauthorized_since_ = environment_.clock.get_now();
+    unauthorized_since_ = get_now();
     spdlog::warn("the key is not authorized for account {}", crypto::format_account_id(account_));
   }
   end_idle_period();
@@ -62,7 +63,7 @@ void AccountService::synchronize() {
   if (has_logged_in_ && !unauthorized_since_ && !has_failed_) {
     if (status.validator && !is_fetching_updates()) {
       fetched_height_ = status.height;
-      connected_time_ = environment_.clock.get_now();
+      connected_time_ = get_now();
     }
     const bool needs_load = store_.needs_reload() ? has_all_updates() : !store_.get_delivered_height();
     if (needs_load) load_account();
@@ -99,7 +100,7 @@ bool AccountService::is_fetching_updates() const {
 
 bool AccountService::is_reloading() const {
   return store_.needs_reload() || !store_.get_delivered_height() ||
-         (history_recovery_ && environment_.clock.get_now() < history_recovery_->wait_deadline);
+         (history_recovery_ && get_now() < history_recovery_->wait_deadline);
 }
 
 bool AccountService::is_synchronized() const {
@@ -109,7 +110,7 @@ bool AccountService::is_synchronized() const {
   if (status.state == client::ClientState::live) return has_all_updates();
   if (status.validator && !is_fetching_updates()) return true;
   // Nothing changes in a halt, but without a validator the gateway cannot tell that there is one.
-  return status.height <= fetched_height_ && environment_.clock.get_now() - connected_time_ < request_timeout_;
+  return status.height <= fetched_height_ && get_now() - connected_time_ < request_timeout_;
 }
 
 std::string_view AccountService::get_state_name() const {
@@ -206,13 +207,15 @@ void AccountService::apply_snapshot(const protocol::AccountSnapshot& snapshot) {
   if (!store_.get_delivered_height()) apply(UpdatesMissed{snapshot.height, connection_->get_head_time_ms()});
   apply(ProtocolVersionRead{get_protocol_version()});
   apply(UsedIdsLoaded{snapshot.used_id_runs});
+  find_unlisted_orders_in_archive();
   // Release 0.3.0, whose genesis states no version, started its counter up to 2^52 above min_order_id. Such an id
   // does not follow from the order's name, so only the journal can refuse that name.
   constexpr uint64_t max_counter_advance = uint64_t{1} << 44;  // A million restarts.
   constexpr uint64_t counter_end = OrderStore::min_order_id + (uint64_t{1} << 52) + max_counter_advance;
   const auto is_lost_counter_run = [this](const auto& run) {
     return run.second >= OrderStore::min_order_id && run.first < counter_end &&
-           store_.find_order_by_chain_id(run.second) == nullptr;
+           store_.find_order_by_chain_id(run.second) == nullptr &&
+           !find_archived_id(run.second).value_or(ArchivedId()).order;
   };
   if (connection_->get_verifier().get_genesis()->protocol_version == protocol::unstated_genesis_version &&
       std::ranges::any_of(snapshot.used_id_runs, is_lost_counter_run)) {
@@ -233,35 +236,42 @@ void AccountService::start_history_recovery() {
     return spdlog::log(settings_.is_hosted ? spdlog::level::debug : spdlog::level::warn,
                        "some history is unknown; set observer_url and viewer_key_file to read it from the statement");
   }
-  history_recovery_ = std::make_shared<const HistoryRecovery>(
-      HistoryRecovery{std::move(query), environment_.clock.get_now() + recovery_wait_timeout});
+  history_recovery_ =
+      std::make_shared<const HistoryRecovery>(HistoryRecovery{std::move(query), get_now() + recovery_wait_timeout});
   read_missed_history(history_recovery_);
 }
 
 void AccountService::read_missed_history(const std::shared_ptr<const HistoryRecovery>& recovery) {
   if (is_closed_) return;
-  environment_.statement.read_entries(
-      recovery->query.height, [this, recovery, first_epoch = find_first_numbered_epoch(connection_->get_verifier())](
-                                  const Result<std::span<const statement::Entry>>& statement) {
-        auto entries =
-            statement.map([&](auto all_entries) { return recovery->query.select_entries(all_entries, first_epoch); });
-        environment_.loop.post(
-            [this, recovery, entries = std::move(entries)] { finish_history_recovery(recovery, entries); });
-      });
+  const auto selector =
+      std::make_shared<EntrySelector>(recovery->query, find_first_numbered_epoch(connection_->get_verifier()));
+  const auto on_end = [this, recovery, selector](const Result<>& read) {
+    environment_.loop.post([this, recovery, entries = read.map([&] { return std::move(selector->entries); })] {
+      finish_history_recovery(recovery, entries);
+    });
+  };
+  environment_.statement.read_entries(recovery->query.height, std::bind_front(&EntrySelector::add_entry, selector),
+                                      on_end);
 }
 
 void AccountService::finish_history_recovery(const std::shared_ptr<const HistoryRecovery>& recovery,
                                              const Result<std::vector<HistoryRecovered::Entry>>& entries) {
   if (recovery != history_recovery_) return;
-  const bool is_awaited = environment_.clock.get_now() < recovery->wait_deadline;
+  const bool is_awaited = get_now() < recovery->wait_deadline;
   const auto has_known_market = [&](const auto& selected) {
     return get_markets()->has_market(selected.entry.note.market);
   };
   if (!entries || !std::ranges::all_of(*entries, has_known_market)) {
     if (!entries && !is_awaited)
       connection_->on_connection_error({"cannot read the missed fills: " + entries.error().message});
+    // The trades above the query's height cannot be archived, so that height follows the chain at a distance.
+    if (!is_awaited && store_.get_delivered_height() > recovery->query.height + max_observer_lag_blocks) {
+      HistoryRecovery later = *recovery;
+      later.query.height = later.query.height + max_observer_lag_blocks / 2;
+      history_recovery_ = std::make_shared<const HistoryRecovery>(std::move(later));
+    }
     return environment_.loop.post_after(is_awaited ? urgent_recovery_retry_delay : recovery_retry_delay,
-                                        [this, recovery] { read_missed_history(recovery); });
+                                        [this, next = history_recovery_] { read_missed_history(next); });
   }
   HistoryRecovered record = make_recovery_record(store_, recovery->query, *entries, *get_markets());
   apply(evict_excess_entries(record, store_));

@@ -84,8 +84,10 @@ std::optional<TradingAction> find_own_action(const AccountUpdate& update, const 
                                              const OrderStore& store) {
   for (const OrderOutcome& outcome : update.outcomes) {
     const std::span<const TradingEvent> events = update.get_events(outcome);
-    if (!events.empty() && &event >= &events.front() && &event <= &events.back())
-      return store.find_pending_action(outcome.order_id);
+    if (!events.empty() && &event >= &events.front() && &event <= &events.back()) {
+      const PendingAction* pending = store.get_actions().find_action(outcome.order_id);
+      return pending != nullptr ? pending->action : std::nullopt;
+    }
   }
   return std::nullopt;
 }

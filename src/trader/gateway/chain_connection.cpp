@@ -17,8 +17,7 @@ constexpr Duration max_pause = 1s;
 
 void ChainConnection::start() {
   environment_.loop.post([this] {
-    auto client =
-        client::start_client(options_, {environment_.loop, environment_.clock, crypto::get_system_random(), *this});
+    auto client = client::start_client(options_, {environment_.loop, environment_.clock, environment_.random, *this});
     if (!client) return environment_.on_failure(client.error());
     client_ = std::move(*client);
     client_->subscribe_to_markets();

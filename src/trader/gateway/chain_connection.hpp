@@ -26,6 +26,7 @@ class AccountListener : public client::Listener {
 struct ConnectionEnvironment {
   net::Loop& loop;
   const Clock& clock;
+  crypto::RandomSource& random;
   // Called once, when get_markets() is first set.
   std::function<void()> on_ready;
   // After each read of the markets at a new height.

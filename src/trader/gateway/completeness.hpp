@@ -22,9 +22,17 @@ struct PageExtent {
   bool may_lack_rows(const MissingRows& missing) const;
 };
 
-// Fails if the page could lack rows of `kinds`: those of a history gap, and those that `store` has evicted.
-[[nodiscard]] ApiResult<> check_completeness(const OrderStore& store, const std::vector<RowKind>& kinds,
-                                             const PageExtent& extent);
+// Rows that a list lacks, and the answer to a request whose page could have some of them.
+struct MissingRange {
+  MissingRows rows;
+  ApiError error;
+};
+
+MissingRange describe_evicted_rows(const MissingRows& rows);
+// The rows of `kinds` that a request for `page` could lack: those of a history gap, and those that `store` has evicted.
+std::vector<MissingRange> list_missing_ranges(const OrderStore& store, const std::vector<RowKind>& kinds,
+                                              const Page& page);
+[[nodiscard]] ApiResult<> check_completeness(const std::vector<MissingRange>& ranges, const PageExtent& extent);
 // Whether the account may have had orders that `store` never learned of.
 bool has_missing_orders(const OrderStore& store);
 

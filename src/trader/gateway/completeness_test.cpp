@@ -13,7 +13,7 @@ struct CompletenessTest : OrderStoreTest {
   bool is_complete(RowKind kind, Page page = {}) {
     store = OrderStore::decode_checkpoint(store.encode_checkpoint()).value();
     if (page.end_time_ms == 0) page.end_time_ms = UINT64_MAX;
-    return check_completeness(store, {kind}, {page, std::nullopt}).has_value();
+    return check_completeness(list_missing_ranges(store, {kind}, page), {page, std::nullopt}).has_value();
   }
 
   // Recovers the history before height 100, which has `count` fills with the times 1, 2 and so on.
@@ -30,24 +30,23 @@ struct CompletenessTest : OrderStoreTest {
                                 first_fill_number != 0 ? first_fill_number + index : 0});
     }
     store.apply(evict_excess_entries(record, store));
-    EXPECT_LE(record.entries.size(), OrderStore::max_income_count + 2);
+    EXPECT_LE(record.entries.size(), max_recovered_entry_count + 2);
     store.apply(record);
   }
 };
 
 TEST_F(CompletenessTest, APageThatReachesEvictedTradesFails) {
-  FillEvent fill = make_fill(7, 1'000, 1, 1);
-  fill.fee = Money(1);
-  save(std::vector<TradingEvent>(OrderStore::max_trade_count, fill));
-  EXPECT_TRUE(is_complete(RowKind::trade));
-  save({fill});
+  RowsEvicted evicted;
+  add_evicted_row(evicted.rows, Trade{.id = 5, .time_ms = 1});
+  store.apply(evicted);
   EXPECT_FALSE(is_complete(RowKind::trade));
   EXPECT_TRUE(is_complete(RowKind::trade, {.market = 1}));
-  EXPECT_TRUE(is_complete(RowKind::trade, {.first_id = store.get_trades().front().id}));
+  EXPECT_TRUE(is_complete(RowKind::trade, {.first_id = 6}));
   EXPECT_TRUE(is_complete(RowKind::trade, {.start_time_ms = 2}));
-  EXPECT_TRUE(check_completeness(store, {RowKind::trade}, {{.end_time_ms = 9}, store.get_trades().front().id}));
+  EXPECT_TRUE(check_completeness(list_missing_ranges(store, {RowKind::trade}, {}), {{.end_time_ms = 9}, 6}));
   EXPECT_TRUE(is_complete(RowKind::income));
-  save(std::vector<TradingEvent>(OrderStore::max_trade_count, fill));
+  add_evicted_row(evicted.rows, Income{.market = 0, .id = 5, .time_ms = 1});
+  store.apply(evicted);
   EXPECT_FALSE(is_complete(RowKind::income));
   EXPECT_TRUE(is_complete(RowKind::transfer));
   store.apply(HistoryGapsAcknowledged{});
@@ -55,18 +54,25 @@ TEST_F(CompletenessTest, APageThatReachesEvictedTradesFails) {
 }
 
 TEST_F(CompletenessTest, APageThatReachesEvictedOrdersFails) {
-  for (ClientOrderId id = 1; id < OrderStore::max_ended_order_count + 10; ++id) {
-    send(id);
-    store.apply(ActionExpired{make_action_id(id), true});
-  }
+  RowsEvicted evicted;
+  add_evicted_row(evicted.rows, Order{.id = 5});
+  store.apply(evicted);
   EXPECT_FALSE(is_complete(RowKind::order));
-  EXPECT_TRUE(is_complete(RowKind::order, {.first_id = store.get_orders().begin()->first}));
+  EXPECT_TRUE(is_complete(RowKind::order, {.first_id = 6}));
   EXPECT_TRUE(is_complete(RowKind::trigger_order));
   EXPECT_TRUE(is_complete(RowKind::forced_order));
 }
 
+TEST_F(CompletenessTest, AGapEndsAtItsNextTradeAfterThatIsArchived) {
+  store.apply(UpdatesMissed{++height});
+  save(std::vector<TradingEvent>(3, make_fill(7, 1'000, 1, 1)));
+  const uint64_t next_id = archive_rows(1).trades.at(0).id;
+  EXPECT_TRUE(is_complete(RowKind::trade, {.first_id = next_id}));
+  EXPECT_FALSE(is_complete(RowKind::trade, {.first_id = next_id - 1}));
+}
+
 TEST_F(CompletenessTest, ALongStatementGivesItsNewestRowsAndWholeOrders) {
-  recover_fills(OrderStore::max_income_count + 1'000);
+  recover_fills(max_recovered_entry_count + 1'000);
   EXPECT_FALSE(is_complete(RowKind::trade));
   EXPECT_FALSE(is_complete(RowKind::income));
   EXPECT_TRUE(is_complete(RowKind::trade, {.start_time_ms = store.get_trades().front().time_ms}));

@@ -103,11 +103,14 @@ class Dispatcher {
   ApiResult<> serve_other_path(const net::HttpRequest& request, net::HttpResponder& responder) const {
     if (const auto stream = parse_stream_request(request)) {
       TUVALO_TRY(check_stream_parameters(request.query, stream->user_event_types));
-      return streams_.accept(*stream, responder);
+      ServedAccount* account =
+          router_.find_account(Access::api_key, net::find_header(request.headers, "X-MBX-APIKEY"), "")
+              .value_or(nullptr);
+      return streams_.accept(*stream, responder, account != nullptr ? &account->stream : nullptr);
     }
     if (request.path == websocket_api_path) {
       TUVALO_TRY(check_known_parameters(TUVALO_TRY(Parameters::parse_request(request)), {}));
-      return accept_websocket(responder, make_websocket_api_handlers(router_, clock_));
+      return accept_websocket(responder, make_websocket_api_handlers(router_, streams_.get_socket_table(), clock_));
     }
     std::optional<net::HttpResponse> page;
     if (request.method == "GET" && options_.find_page) page = options_.find_page(request.path);
@@ -153,6 +156,22 @@ std::vector<TaskRunner*> create_loops(net::Runtime& runtime, std::string_view na
   std::vector<TaskRunner*> loops(count);
   std::ranges::generate(loops, [&] { return &runtime.create_loop(name, priority); });
   return loops;
+}
+
+Platform make_system_platform(const Config& config, const Clock& clock) {
+  const auto get_wall_time_us = []() -> uint64_t { return std::chrono::system_clock::now().time_since_epoch() / 1us; };
+  const auto open_database = [is_small = config.accounts_directory.has_value()](const Path& directory, bool is_new) {
+    return open_rocksdb(directory, is_new, is_small);
+  };
+  Platform platform{
+      clock, get_wall_time_us, crypto::get_system_random(), storage::get_posix_file_system(), open_database, {}};
+  if (!config.observer_url) return platform;
+  platform.update_statement = [url = *config.observer_url](statement::Statement& current, const crypto::ViewerKey& key,
+                                                           const statement::UpdateOptions& options) {
+    api::ApiClient observer(url);
+    return statement::update_statement(current, key, observer, options);
+  };
+  return platform;
 }
 
 class Gateway {
@@ -229,7 +248,8 @@ class Gateway {
       if (is_first) query_loop_.post([this, markets] { market_data_.on_markets(markets); });
     };
     return {loop_,
-            runtime_.get_clock(),
+            platform_.clock,
+            platform_.random,
             on_ready,
             on_markets,
             [this](const Error& error) { fail(error); },
@@ -241,13 +261,15 @@ class Gateway {
   client::ClientOptions client_options_;
   net::ShutdownSignal shutdown_;
   net::SystemRuntime runtime_;
+  Platform platform_ = make_system_platform(config_, runtime_.get_clock());
   net::Loop& loop_ = runtime_.create_loop("account", net::Priority::latency_critical);
   net::Loop& query_loop_ = runtime_.create_loop("query", net::Priority::normal);
   net::Loop& backfill_loop_ = runtime_.create_loop("backfill", net::Priority::background);
   net::Loop& compaction_loop_ = runtime_.create_loop("compaction", net::Priority::background);
   std::vector<TaskRunner*> sync_loops_ =
       create_loops(runtime_, "sync", get_thread_count(sync_thread_count), net::Priority::latency_critical);
-  StreamHub streams_;
+  // A quarter of the connections is left for HTTP requests.
+  StreamHub streams_{get_connection_limit() / 4 * 3};
   MarketDataService market_data_{{storage::get_posix_file_system(), *sync_loops_.front(), compaction_loop_},
                                  query_loop_,
                                  runtime_.get_clock(),
@@ -255,7 +277,7 @@ class Gateway {
   ChainConnection connection_{make_connection_environment(true), client_options_};
   SharedServices shared_{
       loop_,
-      runtime_.get_clock(),
+      platform_,
       connection_,
       streams_,
       market_data_,

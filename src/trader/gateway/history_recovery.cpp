@@ -61,19 +61,12 @@ bool RecoveryQuery::is_in_gap(Height entry_height) const {
   return std::ranges::any_of(gaps, [&](const HistoryGap& gap) { return gap.contains(entry_height); });
 }
 
-std::vector<HistoryRecovered::Entry> RecoveryQuery::select_entries(std::span<const statement::Entry> entries,
-                                                                   Epoch first_numbered_epoch) const {
-  std::vector<HistoryRecovered::Entry> selected;
-  uint64_t note_id = 0;
-  uint64_t fill_number = 0;
-  for (const statement::Entry& entry : entries) {
-    note_id = compute_note_id(note_id, entry.height);
-    if (entry.note.kind == NoteKind::fill && entry.epoch >= first_numbered_epoch) ++fill_number;
-    const std::optional<ClientOrderId> id = find_filled_order_id(entry.note);
-    if (is_in_gap(entry.height) || (entry.height <= height && id && chain_order_ids.contains(*id)))
-      selected.push_back({.entry = entry, .note_id = note_id, .fill_number = fill_number});
-  }
-  return selected;
+void EntrySelector::add_entry(const statement::Entry& entry) {
+  note_id = compute_note_id(note_id, entry.height);
+  if (entry.note.kind == NoteKind::fill && entry.epoch >= first_numbered_epoch) ++fill_number;
+  const std::optional<ClientOrderId> id = find_filled_order_id(entry.note);
+  if (query.is_in_gap(entry.height) || (entry.height <= query.height && id && query.chain_order_ids.contains(*id)))
+    entries.push_back({.entry = entry, .note_id = note_id, .fill_number = fill_number});
 }
 
 HistoryRecovered make_recovery_record(const OrderStore& store, const RecoveryQuery& query,
@@ -102,7 +95,7 @@ HistoryRecovered make_recovery_record(const OrderStore& store, const RecoveryQue
 
 RowsEvicted evict_excess_entries(HistoryRecovered& record, const OrderStore& store) {
   std::vector<HistoryRecovered::Entry>& entries = record.entries;
-  size_t first_kept_index = entries.size() - std::min(entries.size(), OrderStore::max_income_count);
+  size_t first_kept_index = entries.size() - std::min(entries.size(), max_recovered_entry_count);
   const std::vector<HistoryGap>& gaps = store.get_history_gaps();
   // Rows from before counted ones would get higher ids than those, and a bot's cursor would take them for new.
   const bool precedes_counted_rows = store.has_counted_row_ids() && !gaps.empty() && gaps[0].after_height == Height();

@@ -14,8 +14,9 @@ constexpr std::string_view checkpoint_context = "gateway/journal-checkpoint-1";
 
 bool is_encrypted(ByteView bytes) { return !bytes.empty() && bytes.front() == encryption_marker; }
 
-Bytes encrypt_bytes(const crypto::SecretKey& key, std::string_view context, ByteView plaintext) {
-  Bytes bytes = crypto::seal_bytes(key, to_bytes(context), plaintext, crypto::get_system_random());
+Bytes encrypt_bytes(const crypto::SecretKey& key, std::string_view context, ByteView plaintext,
+                    crypto::RandomSource& random) {
+  Bytes bytes = crypto::seal_bytes(key, to_bytes(context), plaintext, random);
   bytes.insert(bytes.begin(), encryption_marker);
   return bytes;
 }
@@ -57,7 +58,7 @@ storage::JournalReader Journal::add_decryption(const storage::JournalReader& rea
 }
 
 Bytes Journal::encrypt_checkpoint(Bytes checkpoint) const {
-  return key_ ? encrypt_bytes(*key_, checkpoint_context, checkpoint) : std::move(checkpoint);
+  return key_ ? encrypt_bytes(*key_, checkpoint_context, checkpoint, environment_.random) : std::move(checkpoint);
 }
 
 Result<> Journal::open_files(const storage::Path& directory, const storage::JournalReader& reader) {
@@ -85,7 +86,8 @@ void Journal::append_record(ByteView record) {
 }
 
 storage::StorageResult<> Journal::write_records() {
-  if (!unencrypted_records_.empty()) files_->append(encrypt_bytes(*key_, records_context, unencrypted_records_));
+  if (!unencrypted_records_.empty())
+    files_->append(encrypt_bytes(*key_, records_context, unencrypted_records_, environment_.random));
   unencrypted_records_.clear();
   return files_->flush();
 }

@@ -3,6 +3,7 @@
 // checkpoint.
 #pragma once
 
+#include "crypto/random.hpp"
 #include "crypto/secret.hpp"
 #include "storage/record_journal.hpp"
 #include "util/codec.hpp"
@@ -33,6 +34,7 @@ struct JournalEnvironment {
   storage::FileSystem& file_system;
   TaskRunner& sync_runner;
   TaskRunner& compaction_runner;  // A compaction takes seconds, so it must not share a thread with the syncs.
+  crypto::RandomSource& random = crypto::get_system_random();
 };
 
 // What a journal does about damaged records and missing files.

@@ -82,7 +82,7 @@ std::map<std::string_view, Names> list_names_by_route() {
       {{"PUT /fapi/v1/listenKey", "DELETE /fapi/v1/listenKey"}, {"listenKey"}},
       {{"GET /tuvalo/v1/orders"}, {"limit"}},
       {{"GET /tuvalo/v1/prices"}, {"symbol", "startTime"}},
-      {{"GET /tuvalo/v2/statement"}, {"limit", "proveComplete"}}};
+      {{"GET /tuvalo/v1/statement", "GET /tuvalo/v2/statement"}, {"limit", "fromIndex", "proveComplete"}}};
   std::map<std::string_view, Names> names_by_route;
   for (const auto& [route_names, names] : groups) {
     for (const std::string_view route_name : route_names) names_by_route.emplace(route_name, names);

@@ -27,8 +27,8 @@ void reply_when_durable(AccountService& account, LocalOrderId id, ApiResult<Repl
 }
 
 void reply_with_order(AccountService& account, LocalOrderId id, Describe describe, const Reply& reply) {
-  const Order* order = account.get_store().find_order(id);
-  if (order == nullptr) return reply(make_api_error(ErrorCode::no_such_order, "Order does not exist."));
+  const Order* order = account.find_order(id).value_or(nullptr);
+  if (order == nullptr) return reply(make_missing_fills_error());
   if (!order->is_filled_size_known()) return reply(make_missing_fills_error());
   const auto build = [describe, copy = *order, markets = account.get_markets()] {
     return describe(copy, markets->get_market(copy.terms.market));
@@ -50,10 +50,11 @@ ApiResult<const Order*> find_order(AccountService& account, const Parameters& pa
   const Order* order = nullptr;
   if (const auto name = parameters.find_any({"origClientOrderId", "clientAlgoId"}); name && !parameters.find(id_name)) {
     order = TUVALO_TRY(account.resolve_order_name(std::string(*name)));
+    if (order == nullptr) order = TUVALO_TRY(account.find_ineffective_order(derive_chain_order_id(*name)));
     if (order == nullptr || order->had_no_effect()) TUVALO_TRY(account.check_unused_names());
   } else {
     const uint64_t id = TUVALO_TRY(parameters.get_integer(id_name));
-    order = store.find_order_by_any_id(id);
+    order = TUVALO_TRY(account.find_order_by_any_id(id));
     if (order == nullptr && store.is_skipped_id(id)) {
       return make_api_error(ErrorCode::outcome_unknown,
                             "The journal has no record of order {} from before a restart. Use its client order id.",
@@ -100,14 +101,15 @@ ApiResult<> wait_for_lookup(AccountService& account, const Parameters& parameter
 void refuse_duplicate(AccountService& account, LocalOrderId earlier_id, const Reply& reply) {
   account.wait_for_outcome(earlier_id, [=, &account](const ApiResult<>& settled) {
     if (!settled) return reply(tl::unexpected(settled.error()));
-    const Order* earlier = account.get_store().find_order(earlier_id);
-    if (earlier != nullptr && earlier->had_no_effect()) {
+    const Order* earlier = account.find_order(earlier_id).value_or(nullptr);
+    if (earlier == nullptr) return reply(make_unknown_acceptance_error());
+    if (earlier->had_no_effect()) {
       return reply(make_api_error(
           ErrorCode::unavailable,
           "The earlier order with this client order id had no effect: {}. Nothing was sent; send it again.",
           earlier->reason));
     }
-    if (earlier != nullptr && earlier->is_acceptance_unknown) {
+    if (earlier->is_acceptance_unknown) {
       return reply(make_unknown_acceptance_error());
     }
     reply_when_durable(account, earlier_id,
@@ -124,8 +126,6 @@ bool is_refusal_likely(const protocol::PlaceOrder& order, const protocol::Market
   const bool fires_on_rise = (order.side == protocol::Side::buy) == (order.trigger == protocol::TriggerType::stop);
   return fires_on_rise ? status.oracle_price >= order.trigger_price : status.oracle_price <= order.trigger_price;
 }
-
-std::string generate_order_name() { return "order_" + to_hex(crypto::get_system_random().generate_bytes<12>()); }
 
 ProgressHandler make_order_handler(AccountService& account, LocalOrderId id, Describe describe, const Reply& reply) {
   return [&account, id, describe, reply](const ApiResult<Progress>& progress) {
@@ -188,16 +188,16 @@ void enqueue_order(AccountService& account, const OrderRequest& request, Describ
   }
 }
 
-ApiResult<OrderRequest> parse_named_order(const Parameters& parameters, const Markets& markets) {
-  OrderRequest request = TUVALO_TRY(parse_order_request(parameters, markets));
+ApiResult<OrderRequest> parse_named_order(const AccountService& account, const Parameters& parameters) {
+  OrderRequest request = TUVALO_TRY(parse_order_request(parameters, *account.get_markets()));
   request.is_name_generated = request.name.empty();
-  if (request.is_name_generated) request.name = generate_order_name();
+  if (request.is_name_generated) request.name = "order_" + to_hex(account.get_random().generate_bytes<12>());
   request.order.client_order_id = derive_chain_order_id(request.name);
   return request;
 }
 
 ApiResult<> place_order(AccountService& account, const Parameters& parameters, Describe describe, const Reply& reply) {
-  const OrderRequest request = TUVALO_TRY(parse_named_order(parameters, *account.get_markets()));
+  const OrderRequest request = TUVALO_TRY(parse_named_order(account, parameters));
   if (describe == describe_algo_order && request.order.trigger == protocol::TriggerType::none) {
     return make_api_error(ErrorCode::invalid_order_type, "An algo order needs a stop or take-profit type.");
   }
@@ -235,7 +235,7 @@ void answer_refused_cancel(AccountService& account, const OrderChangeRequest& re
                            const Reply& reply) {
   account.wait_for_outcome(request.get_order_id(), [=, &account](const ApiResult<>& settled) {
     if (!settled) return reply(tl::unexpected(settled.error()));
-    const Order* order = account.get_store().find_order(request.get_order_id());
+    const Order* order = account.find_order(request.get_order_id()).value_or(nullptr);
     if (order != nullptr && order->is_cancelled_before_arrival()) {
       return reply_with_order(account, request.get_order_id(), request.describe, reply);
     }
@@ -317,7 +317,7 @@ ApiResult<> modify_order(AccountService& account, const Parameters& parameters, 
 }
 
 void answer_query(AccountService& account, LocalOrderId id, Describe describe, const Reply& reply) {
-  const Order* order = account.get_store().find_order(id);
+  const Order* order = account.find_order(id).value_or(nullptr);
   if (order != nullptr && !order->is_filled_notional_known()) return reply(make_missing_fills_error());
   reply_with_order(account, id, describe, reply);
 }
@@ -441,10 +441,10 @@ ApiResult<std::vector<Element>> parse_atomic_elements(const Parameters& request,
   return elements;
 }
 
-ApiResult<std::vector<OrderRequest>> parse_atomic_orders(const Parameters& request, const Markets& markets) {
+ApiResult<std::vector<OrderRequest>> parse_atomic_orders(const AccountService& account, const Parameters& request) {
   std::set<std::string> names;
   const auto parse = [&](const Parameters& parameters) -> ApiResult<OrderRequest> {
-    OrderRequest order = TUVALO_TRY(parse_named_order(parameters, markets));
+    OrderRequest order = TUVALO_TRY(parse_named_order(account, parameters));
     if (!protocol::is_passive(order.order))
       return make_api_error(ErrorCode::invalid_parameter, "An atomic batch takes only LIMIT orders with GTX.");
     if (!names.insert(order.name).second)
@@ -455,18 +455,18 @@ ApiResult<std::vector<OrderRequest>> parse_atomic_orders(const Parameters& reque
 }
 
 // An order that has ended is cancelled all the same, so the result does not depend on when the gateway learned that.
-ApiResult<std::vector<LocalOrderId>> parse_atomic_cancels(AccountService& account, const Parameters& request) {
-  if (!request.find("cancelOrders")) return std::vector<LocalOrderId>();
-  const auto parse = [&](const Parameters& parameters) -> ApiResult<LocalOrderId> {
+ApiResult<std::vector<Order>> parse_atomic_cancels(AccountService& account, const Parameters& request) {
+  if (!request.find("cancelOrders")) return std::vector<Order>();
+  const auto parse = [&](const Parameters& parameters) -> ApiResult<Order> {
     // -2011 would also say that no such order can appear, which needs a wait.
-    return TUVALO_TRY(find_order(account, parameters, ErrorCode::invalid_parameter))->id;
+    return *TUVALO_TRY(find_order(account, parameters, ErrorCode::invalid_parameter));
   };
-  return parse_atomic_elements<LocalOrderId>(request, "cancelOrders", "DELETE /fapi/v1/order", parse);
+  return parse_atomic_elements<Order>(request, "cancelOrders", "DELETE /fapi/v1/order", parse);
 }
 
 // Replies with the results of the cancels, and then those of the orders.
 ApiResult<> run_atomic_batch(AccountService& account, const Parameters& request, const Reply& reply) {
-  std::vector<OrderRequest> orders = TUVALO_TRY(parse_atomic_orders(request, *account.get_markets()));
+  std::vector<OrderRequest> orders = TUVALO_TRY(parse_atomic_orders(account, request));
   ReplyStage stage = TUVALO_TRY(parse_reply_stage(request, ReplyStage::saved));
   for (const OrderRequest& order : orders) {
     const Order* earlier = TUVALO_TRY(account.resolve_order_name(order.name, ErrorCode::duplicate_client_order_id));
@@ -478,20 +478,19 @@ ApiResult<> run_atomic_batch(AccountService& account, const Parameters& request,
     if (is_refusal_likely(order.order, account.get_markets()->get_market(order.order.market).status))
       stage = ReplyStage::saved;
   }
-  const std::vector<LocalOrderId> cancelled_ids = TUVALO_TRY(parse_atomic_cancels(account, request));
-  const OrderStore& store = account.get_store();
-  if (std::ranges::any_of(cancelled_ids, [&](LocalOrderId id) { return store.find_order(id)->has_ended(); }))
-    stage = ReplyStage::saved;
+  const std::vector<Order> cancelled_orders = TUVALO_TRY(parse_atomic_cancels(account, request));
+  if (std::ranges::any_of(cancelled_orders, &Order::has_ended)) stage = ReplyStage::saved;
 
-  const std::vector<Reply> replies = split_reply(reply, cancelled_ids.size() + orders.size());
+  const std::vector<Reply> replies = split_reply(reply, cancelled_orders.size() + orders.size());
   std::vector<std::pair<Submission, ProgressHandler>> submissions;
-  for (const LocalOrderId id : cancelled_ids) {
-    const protocol::PlaceOrder& terms = store.find_order(id)->terms;
-    const Submission cancel{protocol::CancelOrder{terms.client_order_id, terms.market}, terms.market, stage, {}, id};
+  for (const Order& order : cancelled_orders) {
+    const protocol::PlaceOrder& terms = order.terms;
+    const Submission cancel{
+        protocol::CancelOrder{terms.client_order_id, terms.market}, terms.market, stage, {}, order.id};
     submissions.emplace_back(cancel,
                              make_change_handler(account, {cancel, describe_order}, replies[submissions.size()]));
   }
-  LocalOrderId next_id = store.get_next_order_id();
+  LocalOrderId next_id = account.get_store().get_next_order_id();
   for (OrderRequest& order : orders) {
     submissions.emplace_back(Submission{order.order, order.order.market, stage, std::move(order.name)},
                              make_order_handler(account, next_id++, describe_order, replies[submissions.size()]));

@@ -10,10 +10,6 @@ namespace {
 
 using namespace protocol;
 
-// A checkpoint of format 1 has no version, and starts with a boolean.
-constexpr uint8_t checkpoint_format_version = 5;
-constexpr size_t max_excess_order_count = 2'048;
-
 // For an order that another client of the account placed.
 std::string make_external_name(ClientOrderId id) { return fmt::format("external_{}", id); }
 
@@ -38,15 +34,6 @@ std::optional<ClientOrderId> find_changed_order_id(const TradingAction& action) 
   if (const auto* cancel = std::get_if<CancelOrder>(&action)) return cancel->client_order_id;
   if (const auto* amend = std::get_if<AmendOrder>(&action)) return amend->client_order_id;
   return std::nullopt;
-}
-
-// Releases up to 0.4.0 gave an unnamed order the name order_N and the id N on the chain.
-std::optional<ClientOrderId> parse_numbered_name(std::string_view name) {
-  constexpr std::string_view prefix = "order_";
-  if (!name.starts_with(prefix)) return std::nullopt;
-  ClientOrderId id = 0;
-  const bool is_number = std::from_chars(name.begin() + prefix.size(), name.end(), id).ptr == name.end();
-  return is_number && id >= OrderStore::min_order_id ? std::optional(id) : std::nullopt;
 }
 
 // A block's time can be ahead of this host's clock, which dates the gateway's own orders.
@@ -80,35 +67,33 @@ ClientOrderId derive_chain_order_id(std::string_view name) {
   return (Decoder(hash).read<uint64_t>() >> 2) | (uint64_t{1} << 62);
 }
 
+std::optional<ClientOrderId> parse_numbered_name(std::string_view name) {
+  constexpr std::string_view prefix = "order_";
+  if (!name.starts_with(prefix)) return std::nullopt;
+  ClientOrderId id = 0;
+  const bool is_number = std::from_chars(name.begin() + prefix.size(), name.end(), id).ptr == name.end();
+  return is_number && id >= OrderStore::min_order_id ? std::optional(id) : std::nullopt;
+}
+
 void add_evicted_row(EvictedRows& evicted, const Trade& trade) {
-  evicted.add_range({RowKind::trade, trade.fill.market}, MissingRows::locate_row(trade.id, trade.time_ms));
+  evicted.add_range({RowKind::trade, trade.fill.market}, locate_row(trade));
 }
 
 void add_evicted_row(EvictedRows& evicted, const Income& income) {
-  evicted.add_range({income.market ? RowKind::income : RowKind::transfer, income.market},
-                    MissingRows::locate_row(income.id, income.time_ms));
+  evicted.add_range({income.market ? RowKind::income : RowKind::transfer, income.market}, locate_row(income));
 }
 
 void add_evicted_row(EvictedRows& evicted, const Order& order) {
-  const MissingRows range = MissingRows::locate_row(order.id, order.create_time_ms);
+  const MissingRows range = locate_row(order);
   evicted.add_range({RowKind::order, order.terms.market}, range);
   if (order.terms.trigger != TriggerType::none) evicted.add_range({RowKind::trigger_order, order.terms.market}, range);
   if (order.forced_fill_type) evicted.add_range({RowKind::forced_order, order.terms.market}, range);
 }
 
 void OrderStore::apply(const Record& record, std::vector<OrderChange>* changes) {
-  // Forgetting a block's orders at once would delay the next request, so each record forgets a few.
-  const size_t excess_count = ended_ids_.size() - std::min(ended_ids_.size(), max_ended_order_count);
-  forget_old_orders(excess_count > max_excess_order_count ? excess_count : std::min<size_t>(excess_count, 2));
   changes_ = changes;
   std::visit([this](const auto& alternative) { apply_record(alternative); }, record);
   changes_ = nullptr;
-  evict_old_rows();
-}
-
-void OrderStore::evict_old_rows() {
-  for (; trades_.size() > max_trade_count; trades_.pop_front()) add_evicted_row(evicted_rows_, trades_.front());
-  for (; incomes_.size() > max_income_count; incomes_.pop_front()) add_evicted_row(evicted_rows_, incomes_.front());
 }
 
 void OrderStore::apply_record(const GatewayStarted& record) {
@@ -196,8 +181,7 @@ void OrderStore::apply_record(const ActionPreconfirmed& record) {
 }
 
 void OrderStore::apply_record(const ActionRefused& record) {
-  if (const auto found = pending_actions_.find(record.id); found != pending_actions_.end())
-    found->second.is_refused = true;
+  actions_.mark_refused(record.id);
   if (Order* order = find_pending_order(record.id)) order->reason = get_name(record.reason);
 }
 
@@ -247,14 +231,9 @@ void OrderStore::apply_record(const UpdateSaved& record) {
 
 // `failure_reason` is empty unless the action is known to have had no effect.
 void OrderStore::finish_action(const OrderId& id, std::string_view failure_reason) {
-  const auto node = pending_actions_.extract(id);
-  if (!node) return;
-  if (const std::optional<OrderId>& bundle_id = node.mapped().bundle_id) {
-    const auto found = pending_bundles_.find(*bundle_id);
-    if (found != pending_bundles_.end() && --found->second.pending_count == 0) pending_bundles_.erase(found);
-  }
-  if (node.mapped().placed_order_id) return;
-  const std::optional<TradingAction>& action = node.mapped().action;
+  const std::optional<PendingAction> pending = actions_.remove_action(id);
+  if (!pending || pending->placed_order_id) return;
+  const std::optional<TradingAction>& action = pending->action;
   const std::optional<ClientOrderId> chain_id = action ? find_changed_order_id(*action) : std::nullopt;
   Order* order = chain_id ? find_mutable_order(*chain_id) : nullptr;
   if (order == nullptr) return;
@@ -424,9 +403,9 @@ Order& OrderStore::add_order(const PlaceOrder& terms, std::string name, uint64_t
 }
 
 Order* OrderStore::find_pending_order(const OrderId& id) {
-  const auto action = pending_actions_.find(id);
-  if (action == pending_actions_.end() || !action->second.placed_order_id) return nullptr;
-  const auto order = orders_.find(*action->second.placed_order_id);
+  const PendingAction* action = actions_.find_action(id);
+  if (action == nullptr || !action->placed_order_id) return nullptr;
+  const auto order = orders_.find(*action->placed_order_id);
   return order != orders_.end() && order->second.status == OrderStatus::pending ? &order->second : nullptr;
 }
 
@@ -459,24 +438,14 @@ void OrderStore::report_change(ChangeKind kind, const Order& order, const Trade*
   if (changes_ != nullptr) changes_->push_back({kind, order, trade != nullptr ? std::optional(*trade) : std::nullopt});
 }
 
-void OrderStore::forget_old_orders(size_t order_count) {
-  for (; order_count > 0; --order_count, ended_ids_.pop_front()) {
-    const auto node = orders_.extract(ended_ids_.front());
-    add_evicted_row(evicted_rows_, node.mapped());
-    keep_name_taken(node.mapped());
-    erase_name(node.mapped());
-    erase_entry(ids_by_chain_id_, node.mapped().terms.client_order_id, node.key());
-  }
+void OrderStore::erase_order(LocalOrderId id) {
+  const auto node = orders_.extract(id);
+  if (!node) return;
+  erase_name(node.mapped());
+  erase_entry(ids_by_chain_id_, node.mapped().terms.client_order_id, id);
 }
 
 void OrderStore::erase_name(const Order& order) { erase_entry(ids_by_name_, order.name, order.id); }
-
-void OrderStore::reserve_indexes() {
-  constexpr size_t max_order_count = max_ended_order_count + exchange::max_resting_orders_per_account;
-  if (orders_.size() < 1'024 || ids_by_name_.bucket_count() >= max_order_count) return;
-  ids_by_name_.reserve(max_order_count);
-  ids_by_chain_id_.reserve(max_order_count);
-}
 
 // A name or an id on the chain is reused only by a later order, which has a higher local id.
 void OrderStore::build_indexes() {
@@ -504,11 +473,6 @@ std::optional<PositionUpdate> OrderStore::find_position(MarketId market) const {
 std::optional<uint16_t> OrderStore::find_leverage(MarketId market) const {
   const auto found = leverages_.find(market);
   return found != leverages_.end() ? std::optional(found->second) : std::nullopt;
-}
-
-const Order* OrderStore::find_order_by_any_id(uint64_t local_or_chain_id) const {
-  const Order* order = find_order(local_or_chain_id);
-  return order != nullptr ? order : find_order_by_chain_id(local_or_chain_id);
 }
 
 const Order* OrderStore::find_order(LocalOrderId id) const {
@@ -548,14 +512,14 @@ bool OrderStore::is_skipped_id(LocalOrderId id) const {
 
 bool OrderStore::is_lost_trade_id(uint64_t id) const { return id > last_trade_id_ && id < min_note_id_.value_or(0); }
 
-Bytes OrderStore::encode_checkpoint() const { return encode(checkpoint_format_version, *this); }
+Bytes OrderStore::encode_checkpoint() const { return encode(format_version, *this); }
 
 Result<OrderStore> OrderStore::decode_checkpoint(ByteView bytes) {
   Decoder decoder(bytes);
   decoder.set_format_version(!bytes.empty() && bytes.front() > 1 ? decoder.read<uint8_t>() : 1);
-  if (decoder.get_format_version() > checkpoint_format_version) {
+  if (decoder.get_format_version() > format_version) {
     return make_error("its format version is {}, and this program reads up to {}", decoder.get_format_version(),
-                      checkpoint_format_version);
+                      format_version);
   }
   auto store = decoder.read<OrderStore>();
   if (!decoder.get_remaining().empty()) decoder.fail("bytes follow the end of the checkpoint");
@@ -564,22 +528,23 @@ Result<OrderStore> OrderStore::decode_checkpoint(ByteView bytes) {
 }
 
 void OrderStore::encode_to(Encoder& encoder) const {
-  encoder.write(identity_, first_height_, update_height_, last_sequence_, last_trade_id_, pending_actions_,
-                isolated_markets_, orders_, ended_ids_, trades_, has_started_numbering_, skipped_ranges_, incomes_,
+  encoder.write(identity_, first_height_, update_height_, actions_.get_last_sequence(), last_trade_id_);
+  actions_.encode_actions(encoder);
+  encoder.write(isolated_markets_, orders_, ended_ids_, trades_, has_started_numbering_, skipped_ranges_, incomes_,
                 unseen_chain_ids_, is_running_, lost_orders_, first_lost_id_, last_income_id_, update_time_ms_,
                 needs_reload_, history_gaps_, leverages_, protocol_version_, lost_after_height_, used_id_runs_,
                 uncertain_chain_ids_, archived_batch_count_, unlisted_chain_ids_, unlisted_orders_, positions_,
                 has_forgotten_names_, min_note_id_, last_note_id_, has_added_earlier_history_gap_, evicted_rows_,
-                misdated_orders_, pending_bundles_);
+                misdated_orders_);
+  actions_.encode_bundles(encoder);
+  encoder.write(acknowledged_batch_count_);
 }
 
 void OrderStore::decode_from(Decoder& decoder) {
-  decoder.read(identity_, first_height_, update_height_, last_sequence_, last_trade_id_);
-  if (decoder.get_format_version() >= 5) {
-    decoder.read(pending_actions_);
-  } else {
-    decode_single_actions(decoder);
-  }
+  decoder.read(identity_, first_height_, update_height_);
+  actions_.set_last_sequence(decoder.read<uint64_t>());
+  decoder.read(last_trade_id_);
+  actions_.decode_actions(decoder);
   decoder.read(isolated_markets_, orders_, ended_ids_, trades_);
   if (decoder.get_format_version() >= 2) {
     decoder.read(has_started_numbering_, skipped_ranges_, incomes_, unseen_chain_ids_, is_running_, lost_orders_,
@@ -605,7 +570,8 @@ void OrderStore::decode_from(Decoder& decoder) {
   } else {
     add_unrecorded_evictions();
   }
-  if (decoder.get_format_version() >= 5) decoder.read(pending_bundles_);
+  if (decoder.get_format_version() >= 5) actions_.decode_bundles(decoder);
+  if (decoder.get_format_version() >= 6) decoder.read(acknowledged_batch_count_);
   build_indexes();
 }
 
@@ -614,10 +580,10 @@ void OrderStore::add_unrecorded_evictions() {
   const auto add_range = [&](std::initializer_list<RowKind> kinds, uint64_t end_time_ms, uint64_t next_id) {
     for (const RowKind kind : kinds) evicted_rows_.add_range({kind, std::nullopt}, {0, end_time_ms, 0, next_id - 1});
   };
-  if (trades_.size() >= max_trade_count) add_range({RowKind::trade}, trades_.front().time_ms, trades_.front().id);
-  if (incomes_.size() >= max_income_count)
+  if (trades_.size() >= former_row_limit) add_range({RowKind::trade}, trades_.front().time_ms, trades_.front().id);
+  if (incomes_.size() >= 2 * former_row_limit)
     add_range({RowKind::income, RowKind::transfer}, incomes_.front().time_ms, incomes_.front().id);
-  if (ended_ids_.size() < max_ended_order_count) return;
+  if (ended_ids_.size() < former_row_limit) return;
   // Every evicted order ended before the first of `ended_ids_` did.
   const Order* first_ended = find_order(ended_ids_.front());
   const uint64_t end_time_ms = first_ended != nullptr ? first_ended->update_time_ms : update_time_ms_;
@@ -628,7 +594,7 @@ void OrderStore::add_unrecorded_evictions() {
 }
 
 void OrderStore::migrate_to_format_3() {
-  has_forgotten_names_ = ended_ids_.size() >= max_ended_order_count;
+  has_forgotten_names_ = ended_ids_.size() >= former_row_limit;
   if (!incomes_.empty()) last_income_id_ = incomes_.back().id;
   if (!trades_.empty()) update_time_ms_ = trades_.back().time_ms;
   for (auto& [id, order] : orders_) {

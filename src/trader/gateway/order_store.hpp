@@ -1,15 +1,15 @@
-// What the gateway knows of its account's orders and trades. It changes only through records, so replaying the journal
-// of those records restores it. A pure state machine.
+// The projection of an account's updates: its open orders, and the newest ended orders, trades and incomes. Older rows
+// move to the RowArchive. An order that has no outcome yet comes from the ActionLog. The store changes only through
+// records, so replaying the journal of those records restores it. A pure state machine.
 #pragma once
 
 #include <deque>
 #include <functional>
 #include <map>
 #include <set>
-#include <unordered_map>
 
-#include "client/events.hpp"
 #include "crypto/single_orders.hpp"
+#include "gateway/action_log.hpp"
 #include "gateway/income.hpp"
 #include "gateway/missing_rows.hpp"
 #include "gateway/row_ids.hpp"
@@ -18,13 +18,12 @@
 
 namespace tuvalo::gateway {
 
-// Binance's order id. The gateway numbers every order of the account as it learns of it, whoever placed it.
-using LocalOrderId = uint64_t;
-
 // The id on the chain of the order that a bot has named `name`. Since it follows from the name, the gateway recognizes
 // the order, and the chain refuses a second one, even if the journal has lost the name.
 protocol::ClientOrderId derive_chain_order_id(std::string_view name);
 constexpr bool is_derived_chain_order_id(protocol::ClientOrderId id) { return id >> 62 == 1; }
+// Releases up to 0.4.0 gave an unnamed order the name order_N and the id N on the chain.
+std::optional<protocol::ClientOrderId> parse_numbered_name(std::string_view name);
 // Empty unless `note` is a maker or taker fill.
 std::optional<protocol::ClientOrderId> find_filled_order_id(const protocol::Note& note);
 
@@ -44,6 +43,7 @@ struct Timeline {
   std::optional<protocol::ValidatorIndex> leader;
   protocol::Height height;
   TUVALO_FIELDS(submit_time_us, preconfirmed_time_us, saved_time_us, leader, height)
+  bool operator==(const Timeline&) const = default;
 };
 
 struct Order {
@@ -81,6 +81,7 @@ struct Order {
                 pending_cancel_count, blocked_height, is_price_unknown, is_size_unknown, remaining_size,
                 is_type_unknown, has_recovered_fills, is_outage_acknowledged)
 
+  bool operator==(const Order&) const = default;
   bool is_cancelled_before_arrival() const {
     return reason == get_name(protocol::TradingRefusal::cancelled_before_arrival);
   }
@@ -125,12 +126,20 @@ struct HistoryGap {
   uint64_t previous_trade_id = 0;
   uint64_t previous_income_id = 0;
   bool is_acknowledged = false;
+  std::optional<uint64_t> next_trade_id{};  // Of the first trade after the gap. Set before that trade is archived.
   TUVALO_FIELDS(after_height, last_height, start_time_ms, end_time_ms, previous_trade_id, previous_income_id,
-                is_acknowledged)
+                is_acknowledged, since_format<6>, next_trade_id)
 
   bool may_have_trades() const { return previous_trade_id != no_trades; }
   bool contains(protocol::Height height) const { return height > after_height && height <= last_height; }
 };
+
+inline protocol::MarketId get_market_id(const Order& order) { return order.terms.market; }
+inline protocol::MarketId get_market_id(const Trade& trade) { return trade.fill.market; }
+inline protocol::MarketId get_market_id(const Income& income) { return income.market.value_or(0); }
+inline MissingRows locate_row(const Order& order) { return MissingRows::locate_row(order.id, order.create_time_ms); }
+inline MissingRows locate_row(const Trade& trade) { return MissingRows::locate_row(trade.id, trade.time_ms); }
+inline MissingRows locate_row(const Income& income) { return MissingRows::locate_row(income.id, income.time_ms); }
 
 void add_evicted_row(EvictedRows& evicted, const Trade& trade);
 void add_evicted_row(EvictedRows& evicted, const Income& income);
@@ -305,7 +314,7 @@ struct ProtocolVersionRead {
   protocol::ProtocolVersion version = protocol::first_protocol_version;
   TUVALO_FIELDS(version)
 };
-// The next batch of the UsedIdArchive is durable.
+// Release 0.5.0 wrote it, for a batch of the RowArchive that has only ids.
 struct UsedIdsArchived {
   std::vector<protocol::ClientOrderId> ids;
   TUVALO_FIELDS(ids)
@@ -325,22 +334,43 @@ struct RowsEvicted {
   EvictedRows rows;
   TUVALO_FIELDS(rows)
 };
+// The next batch of the RowArchive is durable. It has these orders and ids, and the oldest trades and incomes.
+struct RowsArchived {
+  std::vector<LocalOrderId> order_ids;  // Ascending.
+  uint64_t trade_count = 0;
+  uint64_t income_count = 0;
+  std::vector<protocol::ClientOrderId> used_ids;
+  TUVALO_FIELDS(order_ids, trade_count, income_count, used_ids)
+};
+// Follows UsedIdsLoaded. The RowArchive has the orders with these ids.
+struct ArchivedOrdersFound {
+  std::vector<protocol::ClientOrderId> chain_ids;
+  TUVALO_FIELDS(chain_ids)
+};
 using Record = std::variant<GatewayStarted, ActionSent, ActionPreconfirmed, ActionRefused, ActionExpired, UpdateSaved,
                             AccountLoaded, NumberingStarted, OrderNamed, UsedIdsLoaded, GatewayStopped,
                             LostOrdersChecked, UpdatesMissed, HistoryRecovered, HistoryGapsAcknowledged, OrderQueued,
                             QueuedOrderFailed, ProtocolVersionRead, UsedIdsArchived, ChainRowIdsStarted,
-                            EarlierHistoryMissed, RowsEvicted, BundleSent>;
+                            EarlierHistoryMissed, RowsEvicted, BundleSent, RowsArchived, ArchivedOrdersFound>;
 
-struct PendingAction {
-  uint64_t sequence = 0;
-  std::optional<protocol::TradingAction> action;
-  std::optional<LocalOrderId> placed_order_id{};
-  bool is_refused = false;
-  protocol::OrderId id{};
-  protocol::Height expiry_height{};
-  std::optional<protocol::OrderId> bundle_id{};  // That of the bundle's first action. Empty after an ActionSent.
-  uint8_t bundle_index = 0;
-  TUVALO_FIELDS(sequence, action, placed_order_id, is_refused, id, expiry_height, bundle_id, bundle_index)
+// Each list is ascending by id.
+struct RowBatch {
+  std::vector<Order> orders{};
+  std::vector<Trade> trades{};
+  std::vector<Income> incomes{};
+  std::vector<protocol::ClientOrderId> used_ids{};  // Of accepted orders that the gateway has never had.
+
+  size_t get_longest_list_size() const {
+    return std::max({orders.size(), trades.size(), incomes.size(), used_ids.size()});
+  }
+};
+
+struct ArchivalQuery {
+  size_t retained_count = 0;  // Of the newest rows of each list.
+  size_t max_count = 0;
+  protocol::Height height;  // The chain's.
+  uint64_t time_ms = 0;
+  protocol::Height max_trade_height{UINT64_MAX};
 };
 
 // `change_failed`: a cancel or modify had no effect, and the order is still open.
@@ -358,10 +388,11 @@ class OrderStore {
 
   // No gateway has given out a lower id.
   static constexpr LocalOrderId min_order_id = uint64_t{1} << 48;
-  // Older ones are forgotten, except for the ids of accepted orders.
-  static constexpr size_t max_ended_order_count = 100'000;
-  static constexpr size_t max_trade_count = 100'000;
-  static constexpr size_t max_income_count = 2 * max_trade_count;
+  // Of checkpoints and of the archive's pages. A checkpoint of format 1 has no version, and starts with a boolean.
+  static constexpr uint8_t format_version = 6;
+  // Releases up to 0.5.0 evicted the ended orders and the trades beyond it, and the incomes beyond twice as many.
+  static constexpr size_t former_row_limit = 100'000;
+  static constexpr size_t max_unlisted_id_count = 100'000;
 
   // Appends what changed to `changes`, if it is not null.
   void apply(const Record& record, std::vector<OrderChange>* changes = nullptr);
@@ -369,10 +400,15 @@ class OrderStore {
   // Shows an action at once, although its id is known only once its bundle is complete. The BundleSent records of all
   // such actions must precede any other record, and then give the state that they would give alone. Returns its
   // sequence.
-  uint64_t add_unsent_action(const protocol::TradingAction& action, const std::string& order_name, uint64_t time_us);
+  uint64_t add_unsent_action(const std::optional<protocol::TradingAction>& action, const std::string& order_name,
+                             uint64_t time_us);
 
-  // Sizes the hash tables of a busy account, so that no later record pauses to rebuild one. That takes 4 MB.
-  void reserve_indexes();
+  // Of the lists that select_final_rows() can shorten.
+  size_t get_longest_list_size() const;
+  // Copies the oldest rows that no later update or statement can change.
+  RowBatch select_final_rows(const ArchivalQuery& query) const;
+  // The record that removes `batch`. Empty if one of its rows has changed since select_final_rows().
+  std::optional<RowsArchived> make_archival_record(const RowBatch& batch) const;
 
   bool has_started_numbering() const { return has_started_numbering_; }
   bool has_chain_row_ids() const { return min_note_id_.has_value(); }
@@ -385,34 +421,28 @@ class OrderStore {
   // Empty until the account has been loaded.
   std::optional<protocol::Height> get_delivered_height() const;
   protocol::Height get_update_height() const { return update_height_; }
-  // In the order sent.
-  std::vector<PendingAction> get_pending_actions() const;
-  // Empty if an earlier release signed the action.
-  std::optional<client::SignedAction> find_signed_action(const PendingAction& pending) const;
-  size_t get_pending_action_count() const { return pending_actions_.size() + unsent_actions_.size(); }
-  uint64_t get_last_sequence() const { return last_sequence_; }
-  bool has_pending_action_up_to(uint64_t sequence) const;
+  const ActionLog& get_actions() const { return actions_; }
   protocol::MarginMode get_margin_mode(protocol::MarketId market) const;
   // Each is empty if the gateway has not seen it.
-  std::optional<protocol::TradingAction> find_pending_action(const protocol::OrderId& id) const;
   std::optional<protocol::PositionUpdate> find_position(protocol::MarketId market) const;
   std::optional<uint16_t> find_leverage(protocol::MarketId market) const;
   bool has_isolated_markets() const { return !isolated_markets_.empty(); }
 
   const Order* find_order(LocalOrderId id) const;
   // Each returns the latest such order.
-  const Order* find_order_by_any_id(uint64_t local_or_chain_id) const;
   const Order* find_order_by_chain_id(protocol::ClientOrderId id) const;
   const Order* find_order_by_name(const std::string& name) const;
-  // Whether the chain is known to have accepted an order of this name that the store lacks. The UsedIdArchive has more.
+  // Whether the chain is known to have accepted an order of this name that the store lacks. The RowArchive has more.
   bool is_unseen_name(std::string_view name) const;
   bool is_unseen_chain_id(protocol::ClientOrderId id) const;
   // Whether `id` can have been used before the last load, and lie in a gap that the chain has closed.
   bool may_be_in_closed_gap(protocol::ClientOrderId id) const;
-  // Whether the store has forgotten an order of this name whose acceptance was unknown.
+  // Whether release 0.5.0 has evicted an order of this name whose acceptance was unknown.
   bool is_uncertain_name(std::string_view name) const;
-  const std::set<protocol::ClientOrderId>& get_unseen_chain_ids() const { return unseen_chain_ids_; }
+  const std::set<protocol::ClientOrderId>& get_unlisted_chain_ids() const { return unlisted_chain_ids_; }
   uint64_t get_archived_batch_count() const { return archived_batch_count_; }
+  uint64_t get_acknowledged_batch_count() const { return acknowledged_batch_count_; }
+  std::optional<uint64_t> find_next_trade_id(const HistoryGap& gap) const;
   // Present if orders began and ended in a history gap, and only their ids are known.
   std::optional<MissingRows> find_unlisted_orders() const;
   // Present if the store has orders that began in a history gap. Their creation times are those at which the store
@@ -442,15 +472,6 @@ class OrderStore {
   void decode_from(Decoder& decoder);
 
  private:
-  struct PendingBundle {
-    std::shared_ptr<const crypto::SignedBundle> bundle;
-    uint32_t pending_count = 0;
-    TUVALO_FIELDS(bundle, pending_count)
-  };
-
-  PendingAction begin_action(const std::optional<protocol::TradingAction>& action, const std::string& order_name,
-                             uint64_t time_us);
-  void decode_single_actions(Decoder& decoder);
   void apply_record(const GatewayStarted& record);
   void apply_record(const NumberingStarted& record);
   void apply_record(const OrderNamed& record);
@@ -474,6 +495,8 @@ class OrderStore {
   void apply_record(const ChainRowIdsStarted& record);
   void apply_record(const EarlierHistoryMissed& record);
   void apply_record(const RowsEvicted& record);
+  void apply_record(const RowsArchived& record);
+  void apply_record(const ArchivedOrdersFound& record);
 
   // Whether `record` lists every accepted order that was sent after those below `first_lost_id`, or that executed above
   // `lost_after_height`.
@@ -484,8 +507,6 @@ class OrderStore {
   // For an order that began in one of `history_gaps_`.
   void add_misdated_order(const Order& order);
   void add_unrecorded_evictions();
-  void evict_old_rows();
-  void keep_name_taken(const Order& forgotten);
   // For a trade of an order that began in a history gap.
   const Order& add_order_of_trade(const Trade& trade);
   void resolve_acceptance(Order& order, const UsedIdsLoaded& record);
@@ -512,7 +533,7 @@ class OrderStore {
   void end_order(Order& order, OrderStatus status, std::string_view reason, const Trade* trade = nullptr);
   void report_change(ChangeKind kind, const Order& order, const Trade* trade = nullptr);
   void finish_action(const protocol::OrderId& id, std::string_view failure_reason);
-  void forget_old_orders(size_t order_count);
+  void erase_order(LocalOrderId id);
   void erase_name(const Order& order);
   void build_indexes();
   void migrate_to_format_3();
@@ -520,9 +541,8 @@ class OrderStore {
   std::optional<GatewayStarted> identity_;
   std::optional<protocol::Height> first_height_;
   protocol::Height update_height_;
-  uint64_t last_sequence_ = 0;
   uint64_t last_trade_id_ = 0;  // Before ChainRowIdsStarted.
-  std::map<protocol::OrderId, PendingAction> pending_actions_;
+  ActionLog actions_;
   std::set<protocol::MarketId> isolated_markets_;
   std::map<LocalOrderId, Order> orders_;
   std::deque<LocalOrderId> ended_ids_;  // In the order in which they ended.
@@ -553,12 +573,11 @@ class OrderStore {
   bool has_added_earlier_history_gap_ = false;
   EvictedRows evicted_rows_;
   std::optional<MissingRows> misdated_orders_;
-  std::map<protocol::OrderId, PendingBundle> pending_bundles_;
+  uint64_t acknowledged_batch_count_ = 0;
 
-  std::deque<PendingAction> unsent_actions_;
   std::set<LocalOrderId> unended_ids_;
-  std::unordered_map<std::string, LocalOrderId> ids_by_name_;
-  std::unordered_map<protocol::ClientOrderId, LocalOrderId> ids_by_chain_id_;
+  boost::unordered_flat_map<std::string, LocalOrderId> ids_by_name_;
+  boost::unordered_flat_map<protocol::ClientOrderId, LocalOrderId> ids_by_chain_id_;
   std::vector<OrderChange>* changes_ = nullptr;
 };
 

@@ -167,6 +167,7 @@ void OrderStore::apply_record(const HistoryGapsAcknowledged& /*record*/) {
     order.is_outage_acknowledged = order.status == OrderStatus::unknown || order.missed_after_height;
   unlisted_chain_ids_.clear();
   evicted_rows_ = {};
+  acknowledged_batch_count_ = archived_batch_count_;
   misdated_orders_.reset();
   has_forgotten_names_ = false;
 }

@@ -133,8 +133,8 @@ TEST_F(OutageTest, AFullCheckpointOfFormat2HasForgottenNames) {
                                     LostOrders::resolved, LocalOrderId{0});
     return OrderStore::decode_checkpoint(checkpoint).value();
   };
-  EXPECT_FALSE(decode_store(OrderStore::max_ended_order_count - 1).has_forgotten_names());
-  store = OrderStore::decode_checkpoint(decode_store(OrderStore::max_ended_order_count).encode_checkpoint()).value();
+  EXPECT_FALSE(decode_store(OrderStore::former_row_limit - 1).has_forgotten_names());
+  store = OrderStore::decode_checkpoint(decode_store(OrderStore::former_row_limit).encode_checkpoint()).value();
   EXPECT_TRUE(store.has_forgotten_names());
   store.apply(HistoryGapsAcknowledged{});
   EXPECT_FALSE(store.has_forgotten_names());
@@ -165,22 +165,27 @@ TEST_F(OutageTest, OnlyADerivedIdFromBeforeAGapProvesThatTheChainRemembersTheGap
   EXPECT_EQ(store.get_lost_orders(), LostOrders::resolved);
 }
 
-TEST_F(OutageTest, TheNameOfAForgottenOrderStaysTakenUnlessItHadNoEffect) {
-  const ClientOrderId filled_id = derive_chain_order_id("filled");
-  open(filled_id);
-  save({make_fill(filled_id, 1'000, 10, 0)});
-  for (const std::string_view name : {"dropped", "unknown"}) {
-    send(derive_chain_order_id(name));
-    store.apply(ActionExpired{make_action_id(derive_chain_order_id(name)), name == "dropped"});
-  }
-  for (ClientOrderId id = 1; id < OrderStore::max_ended_order_count + 10; ++id) {
-    send(id);
-    store.apply(ActionExpired{make_action_id(id), true});
-  }
-  ASSERT_EQ(store.find_order_by_name("filled"), nullptr);
-  EXPECT_THAT(store.get_unseen_chain_ids(), testing::ElementsAre(filled_id));
-  EXPECT_TRUE(store.is_uncertain_name("unknown"));
-  EXPECT_FALSE(store.is_uncertain_name("dropped"));
+TEST_F(OutageTest, AnOrderStaysInTheStoreWhileItsFillsOrItsAcceptanceAreUnknown) {
+  open(1);
+  send(2);
+  store.apply(UpdatesMissed{++height});
+  store.apply(ActionExpired{make_action_id(2), false});
+  load_used_ids({1});
+  EXPECT_THAT(archive_rows(0).orders, testing::IsEmpty());
+  store.apply(HistoryRecovered{{}, {{1}, {2}}});
+  EXPECT_EQ(archive_rows(0).orders.at(0).id, 1);
+  EXPECT_TRUE(store.find_order(2)->is_acceptance_unknown);
+}
+
+TEST_F(OutageTest, AnArchivedOrderIsNotMissingAfterAGap) {
+  open(1);
+  save({make_fill(1, 1'000, 10, 0)});
+  archive_rows(0);
+  store.apply(UpdatesMissed{++height});
+  load_used_ids({1});
+  EXPECT_TRUE(store.find_unlisted_orders());
+  store.apply(ArchivedOrdersFound{{1}});
+  EXPECT_FALSE(store.find_unlisted_orders());
 }
 
 }  // namespace

@@ -57,7 +57,7 @@ TEST_F(OrderStoreTest, FollowsAnOrderThroughFillsAndAModify) {
   EXPECT_EQ(get_field(1, "cumQuote"), "0.600200");
   EXPECT_THAT(changes, SizeIs(4));
   EXPECT_THAT(store.get_unended_ids(), IsEmpty());
-  EXPECT_THAT(store.get_pending_actions(), IsEmpty());
+  EXPECT_THAT(store.get_actions().list_actions(), IsEmpty());
 }
 
 TEST_F(OrderStoreTest, ARefusalAtAdmissionIsNotFinal) {
@@ -65,7 +65,7 @@ TEST_F(OrderStoreTest, ARefusalAtAdmissionIsNotFinal) {
   send(2);
   store.apply(ActionRefused{make_action_id(1), AdmissionRefusal::overloaded});
   store.apply(ActionRefused{make_action_id(2), AdmissionRefusal::overloaded});
-  EXPECT_TRUE(store.get_pending_actions().at(0).is_refused);
+  EXPECT_TRUE(store.get_actions().list_actions().at(0).is_refused);
   EXPECT_EQ(get_field(1, "stage"), "refused");
 
   store.apply(ActionExpired{make_action_id(1), true});
@@ -263,20 +263,20 @@ TEST_F(OrderStoreTest, ABundleGivesTheSameStateWithAndWithoutItsUnsentActions) {
   replayed.apply(record);
   store.add_unsent_action(make_terms(1), "first", 5);
   store.add_unsent_action(CancelOrder{1}, "", 6);
-  EXPECT_TRUE(store.has_pending_action_up_to(1));
+  EXPECT_TRUE(store.get_actions().has_action_up_to(1));
   store.add_unsent_action(make_terms(2), "last", 7);
   store.apply(record);
   EXPECT_TRUE(store.encode_checkpoint() == replayed.encode_checkpoint());
 
   save({OrderAcceptedEvent{make_terms(1)}}, {{make_action_id(1)}, {make_action_id(9)}});
   const OrderStore restored = OrderStore::decode_checkpoint(store.encode_checkpoint()).value();
-  const std::vector<PendingAction> pending = restored.get_pending_actions();
+  const std::vector<PendingAction> pending = restored.get_actions().list_actions();
   ASSERT_EQ(pending.size(), 1);
-  const client::SignedAction resumed = restored.find_signed_action(pending[0]).value();
+  const client::SignedAction resumed = restored.get_actions().find_signed_action(pending[0]).value();
   EXPECT_TRUE(*resumed.bundle == *record.bundle);
   EXPECT_EQ(resumed.index, 2);
   save({OrderAcceptedEvent{make_terms(2)}}, {{make_action_id(2)}});
-  EXPECT_FALSE(store.find_signed_action(pending[0]));
+  EXPECT_FALSE(store.get_actions().find_signed_action(pending[0]));
 }
 
 TEST_F(OrderStoreTest, ACheckpointRestoresNamesAndPendingActionsInOrder) {
@@ -288,19 +288,29 @@ TEST_F(OrderStoreTest, ACheckpointRestoresNamesAndPendingActionsInOrder) {
   EXPECT_EQ(restored.get_delivered_height(), height);
   EXPECT_EQ(restored.get_next_order_id(), 6);
   ClientOrderId expected_id = 2;
-  for (const PendingAction& action : restored.get_pending_actions()) EXPECT_EQ(action.placed_order_id, expected_id++);
+  for (const PendingAction& action : restored.get_actions().list_actions())
+    EXPECT_EQ(action.placed_order_id, expected_id++);
   EXPECT_EQ(expected_id, 6);
 }
 
-TEST_F(OrderStoreTest, ForgetsOnlyTheOldestEndedOrders) {
+TEST_F(OrderStoreTest, ArchivesOnlyTheOldestEndedOrders) {
   open(1);
-  for (ClientOrderId id = 2; id < OrderStore::max_ended_order_count + 10; ++id) {
+  for (ClientOrderId id = 2; id < 10; ++id) {
     send(id);
     store.apply(ActionExpired{make_action_id(id), true});
   }
+  EXPECT_THAT(archive_rows(3).orders, SizeIs(5));
   EXPECT_NE(store.find_order_by_name("name-1"), nullptr);
   EXPECT_EQ(store.find_order_by_name("name-2"), nullptr);
-  EXPECT_LE(store.get_orders().size(), OrderStore::max_ended_order_count + 2);
+  EXPECT_THAT(store.get_orders(), SizeIs(4));
+}
+
+TEST_F(OrderStoreTest, KeepsABatchWhoseOrderChangedWhileItWasWritten) {
+  save({OrderAcceptedEvent{make_terms(7)}, make_fill(7, 1000, 10, 0)});
+  const RowBatch batch = store.select_final_rows({.max_count = 10, .height = height});
+  EXPECT_TRUE(store.make_archival_record(batch));
+  store.apply(OrderNamed{1, "named"});
+  EXPECT_FALSE(store.make_archival_record(batch));
 }
 
 }  // namespace

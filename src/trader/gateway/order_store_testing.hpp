@@ -51,6 +51,13 @@ struct OrderStoreTest : testing::Test {
     save({OrderAcceptedEvent{make_terms(id)}}, {{make_action_id(id)}});
   }
 
+  RowBatch archive_rows(size_t retained_count) {
+    RowBatch batch = store.select_final_rows({retained_count, SIZE_MAX, height, UINT64_MAX});
+    store.apply(store.make_archival_record(batch).value());
+    store = OrderStore::decode_checkpoint(store.encode_checkpoint()).value();
+    return batch;
+  }
+
   std::string get_field(ClientOrderId id, std::string_view name) const {
     return std::string(describe_order(*store.find_order(id), Market{}).at(name).as_string());
   }

@@ -50,7 +50,7 @@ void OrderStore::add_unlisted_ids(const UsedIdsLoaded& record) {
   unlisted_orders_.end_time_ms = history_gaps_.back().end_time_ms;
   unlisted_orders_.max_id = get_next_order_id();
   for (const auto& [first, last] : record.runs) {
-    for (ClientOrderId id = first; unlisted_chain_ids_.size() < max_ended_order_count; ++id) {
+    for (ClientOrderId id = first; unlisted_chain_ids_.size() < max_unlisted_id_count; ++id) {
       const Order* known = find_order_by_chain_id(id);
       if (const UsedIdRun* earlier = find_run(used_id_runs_, id)) {
         id = earlier->second;
@@ -69,7 +69,7 @@ void OrderStore::add_earlier_unlisted_ids(uint64_t end_time_ms) {
   if (unlisted_chain_ids_.empty()) unlisted_orders_ = range;
   const size_t earlier_count = unlisted_chain_ids_.size();
   for (const auto& [first, last] : used_id_runs_) {
-    for (ClientOrderId id = first; unlisted_chain_ids_.size() < max_ended_order_count; ++id) {
+    for (ClientOrderId id = first; unlisted_chain_ids_.size() < max_unlisted_id_count; ++id) {
       if (find_order_by_chain_id(id) == nullptr) unlisted_chain_ids_.insert(id);
       if (id >= last) break;
     }
@@ -114,20 +114,6 @@ bool OrderStore::includes_lost_orders(const UsedIdsLoaded& record, LocalOrderId 
     later_count += std::min(last - id, min_run_count) + 1;
   }
   return later_count < min_run_count;
-}
-
-void OrderStore::keep_name_taken(const Order& forgotten) {
-  const ClientOrderId id = forgotten.terms.client_order_id;
-  // An order's id did not follow from its name in release 0.3.0.
-  const bool is_derived = is_derived_chain_order_id(id);
-  if (forgotten.had_no_effect() || (!is_derived && forgotten.timeline.submit_time_us == 0)) return;
-  (forgotten.is_acceptance_unknown ? uncertain_chain_ids_ : unseen_chain_ids_)
-      .insert(is_derived ? id : derive_chain_order_id(forgotten.name));
-}
-
-void OrderStore::apply_record(const UsedIdsArchived& record) {
-  for (const ClientOrderId id : record.ids) unseen_chain_ids_.erase(id);
-  ++archived_batch_count_;
 }
 
 bool OrderStore::is_unseen_chain_id(ClientOrderId id) const {

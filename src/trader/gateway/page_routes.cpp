@@ -19,16 +19,25 @@ ApiResult<json::value> get_identity(Services& services, const Parameters& /*para
                       {"genesisFile", describe_path(identity.genesis_file)}};
 }
 
-ApiResult<> get_statement_summary(Services& services, const Parameters& parameters, const Reply& reply) {
-  const uint64_t max_entry_count = TUVALO_TRY(parameters.get_integer("limit", UINT64_MAX, UINT64_MAX));
-  return services.statement.read_summary({max_entry_count, TUVALO_TRY(parameters.get_flag("proveComplete"))}, reply);
+ApiResult<> get_statement_page(Services& services, const Parameters& parameters, const Reply& reply) {
+  StatementQuery query{.max_entry_count = TUVALO_TRY(parameters.get_integer("limit", UINT64_MAX, UINT64_MAX)),
+                       .proves_completeness = TUVALO_TRY(parameters.get_flag("proveComplete"))};
+  if (parameters.find("fromIndex")) query.first_index = TUVALO_TRY(parameters.get_integer("fromIndex"));
+  return services.statement.read_page(query, reply);
+}
+
+ApiResult<> get_statement_entries(Services& services, const Parameters& parameters, const Reply& reply) {
+  return get_statement_page(services, parameters, [reply](ApiResult<ReplyBody> body) {
+    reply(build_result(std::move(body)).map([](json::value page) { return std::move(page.at("entries")); }));
+  });
 }
 
 }  // namespace
 
 void add_page_routes(Routes& routes) {
   routes.insert({{"GET /tuvalo/v1/account", {Access::signature, make_query_handler(get_identity)}},
-                 {"GET /tuvalo/v2/statement", {Access::signature, get_statement_summary}}});
+                 {"GET /tuvalo/v1/statement", {Access::signature, get_statement_entries}},
+                 {"GET /tuvalo/v2/statement", {Access::signature, get_statement_page}}});
 }
 
 }  // namespace tuvalo::gateway

@@ -2,10 +2,12 @@
 #pragma once
 
 #include "gateway/markets.hpp"
+#include "gateway/missing_rows.hpp"
 
 namespace tuvalo::gateway {
 
 inline constexpr uint64_t max_row_count = 1'500;
+inline constexpr uint64_t max_skipped_row_count = 200'000;
 
 struct Page {
   std::optional<protocol::MarketId> market;
@@ -27,6 +29,10 @@ struct Page {
     page.row_count = TUVALO_TRY(parameters.get_integer("limit", max_row_count, default_row_count));
     const uint64_t page_number = TUVALO_TRY(parameters.get_integer("page", UINT32_MAX, 1));
     page.skipped_row_count = (std::max<uint64_t>(page_number, 1) - 1) * page.row_count;
+    if (page.skipped_row_count > max_skipped_row_count) {
+      return make_api_error(ErrorCode::invalid_parameter, "'page' can skip at most {} rows. Use a later 'startTime'.",
+                            max_skipped_row_count);
+    }
     page.has_start = parameters.find_any({first_id_name, "startTime"}).has_value();
     return page;
   }
@@ -34,6 +40,12 @@ struct Page {
   bool contains(std::optional<protocol::MarketId> row_market, uint64_t id, uint64_t time_ms) const {
     return (!market || market == row_market) && id >= first_id && time_ms >= start_time_ms && time_ms <= end_time_ms;
   }
+
+  bool overlaps(const MissingRows& range) const {
+    return start_time_ms <= range.end_time_ms && end_time_ms >= range.start_time_ms && first_id <= range.max_id;
+  }
+
+  size_t get_end_index() const { return skipped_row_count + row_count; }
 
   // Copies the page's rows from the ascending range `first` to `last`. `find_row` maps an element to a pointer to its
   // row, or to null if the row is outside the page.

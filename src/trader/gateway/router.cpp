@@ -13,9 +13,10 @@ bool reports_height(std::string_view error) { return error.find("finalized heigh
 
 Router::Router(const SharedServices& shared, const AccountRegistry& registry, size_t max_unanswered_count)
     : registry_(registry),
-      public_lane_{{shared.loop, shared.clock}, {shared.query_runner, shared.clock}, max_unanswered_count},
+      public_lane_{
+          {shared.loop, shared.platform.clock}, {shared.query_runner, shared.platform.clock}, max_unanswered_count},
       public_services_{shared.connection, public_lane_.query_runner, shared.market_data},
-      clock_(shared.clock) {
+      clock_(shared.platform.clock) {
   add_order_routes(routes_);
   add_history_routes(routes_);
   add_market_routes(routes_);

@@ -35,7 +35,9 @@ struct RowIdsTest : OrderStoreTest {
       if (index + 1 == gap_end) copy.apply(UpdatesMissed{updates[index].update.height});
       copy = OrderStore::decode_checkpoint(copy.encode_checkpoint()).value();
     }
-    copy.apply(HistoryRecovered{RecoveryQuery::create(copy).select_entries(entries, first_numbered_epoch), {}});
+    EntrySelector selector{RecoveryQuery::create(copy), first_numbered_epoch};
+    for (const statement::Entry& entry : entries) selector.add_entry(entry);
+    copy.apply(HistoryRecovered{selector.entries, {}});
     return copy;
   }
 

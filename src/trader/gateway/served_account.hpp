@@ -19,7 +19,7 @@ struct RequestLane {
 // What the accounts share. Each account gets one of the sync and statement runners.
 struct SharedServices {
   net::Loop& loop;
-  const Clock& clock;
+  const Platform& platform;
   ChainConnection& connection;  // For the markets.
   StreamHub& streams;
   const MarketDataService& market_data;

@@ -1,52 +1,58 @@
-// The account's statement, rebuilt from an observer with the viewer key. Each request fetches only what is new.
+// The account's statement, rebuilt on disk from an observer with the viewer key. Each request fetches only what is new.
 #pragma once
 
 #include <atomic>
 
 #include "gateway/api_error.hpp"
-#include "statement/statement.hpp"
+#include "gateway/entry_file.hpp"
 #include "util/task_runner.hpp"
 
 namespace tuvalo::gateway {
 
 struct StatementQuery {
-  uint64_t max_entry_count = UINT64_MAX;  // The newest are returned.
+  std::optional<uint64_t> first_index{};  // Without it, the newest entries are returned.
+  uint64_t max_entry_count = UINT64_MAX;
   bool proves_completeness = false;
 };
 
 class StatementService {
  public:
-  // `runner` blocks while the observer answers, so it must serve nothing else.
-  StatementService(TaskRunner& runner, const protocol::ChainId& chain_id, std::optional<std::string> observer_url,
-                   std::optional<crypto::ViewerKey> viewer_key)
-      : runner_(runner),
+  // `runner` blocks while the observer answers, so it must serve nothing else. `timer_runner` must not block.
+  StatementService(const Platform& platform, TaskRunner& runner, TaskRunner& timer_runner,
+                   const protocol::ChainId& chain_id, std::optional<crypto::ViewerKey> viewer_key)
+      : platform_(platform),
+        runner_(runner),
+        timer_runner_(timer_runner),
         chain_id_(chain_id),
-        observer_url_(std::move(observer_url)),
         viewer_key_(std::move(viewer_key)) {}
 
-  // Both are thread-safe and, unless they fail, call `on_read` on the runner. The first gives the array of all entries,
-  // and the second an object that also says how far the entries reach and whether they are proven complete.
-  [[nodiscard]] ApiResult<> read(std::function<void(ApiResult<json::value>)> on_read);
-  [[nodiscard]] ApiResult<> read_summary(StatementQuery query, std::function<void(ApiResult<json::value>)> on_read);
+  // Call it before any read.
+  void set_directory(const storage::Path& directory, const crypto::SecretKey& key);
+  bool is_configured() const { return platform_.update_statement && viewer_key_; }
 
-  bool is_configured() const { return observer_url_ && viewer_key_; }
-  // Calls `on_read` on the runner with all entries, valid during the call, or with an error unless the statement
-  // reaches `min_height`. Needs is_configured().
-  void read_entries(protocol::Height min_height,
-                    std::function<void(Result<std::span<const statement::Entry>>)> on_read);
+  // Thread-safe. Unless it fails, it calls `on_read` once, with an object that has a page of entries, and says how far
+  // they reach and whether they are proven complete. If the update takes long, `on_read` gets an error and the update
+  // continues.
+  [[nodiscard]] ApiResult<> read_page(StatementQuery query, std::function<void(ApiResult<json::value>)> on_read);
+  // On the runner, calls `on_entry` for every entry and then `on_end`, with an error unless the statement reaches
+  // `min_height`. Needs is_configured().
+  void read_entries(protocol::Height min_height, std::function<void(const statement::Entry&)> on_entry,
+                    std::function<void(const Result<>&)> on_end);
 
  private:
-  Result<const statement::Statement*> fetch_statement(bool proves_completeness);
-  ApiResult<json::value> update(const StatementQuery& query);
+  Result<EntryFile*> update_file(bool proves_completeness);
+  ApiResult<json::value> describe_page(const StatementQuery& query);
 
+  const Platform& platform_;
   TaskRunner& runner_;
+  TaskRunner& timer_runner_;
   protocol::ChainId chain_id_;
-  std::optional<std::string> observer_url_;
   std::optional<crypto::ViewerKey> viewer_key_;
   std::atomic<size_t> queued_count_ = 0;
-  statement::Statement statement_;
+  std::atomic<uint64_t> fetched_entry_count_ = 0;
+  std::optional<EntryFile> file_;
   // Separate, because an update without a proof of completeness would discard the proof so far.
-  statement::Statement proven_statement_;
+  std::optional<EntryFile> proven_file_;
 };
 
 }  // namespace tuvalo::gateway

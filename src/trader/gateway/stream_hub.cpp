@@ -10,7 +10,9 @@ namespace {
 
 constexpr size_t max_topic_count = 1'024;
 // Of all connections. Market streams need no API key, and each costs memory and time on a thread that accounts share.
-constexpr size_t max_market_subscription_count = 262'144;
+constexpr size_t max_shared_topic_count = 262'144;
+// An account's connections have this many more, whatever the others use.
+constexpr size_t max_owned_topic_count = 4'096;
 constexpr size_t max_user_connection_count = 256;
 
 std::vector<std::string> split_names(std::string_view text) {
@@ -67,14 +69,18 @@ void StreamHub::Connection::close() {
   if (socket) socket->close();
 }
 
-ApiResult<> StreamHub::accept(const StreamRequest& request, net::HttpResponder& responder) {
+ApiResult<> StreamHub::accept(const StreamRequest& request, net::HttpResponder& responder, UserStream* owner) {
   const auto connection = std::make_shared<Connection>();
+  connection->owner = owner;
+  connection->share.emplace(socket_table_);
   connection->request = request;
   const auto on_close = [this, connection] {
     std::unique_lock lock(mutex_);
     const std::vector<std::string> topics(connection->topics.begin(), connection->topics.end());
     lock.unlock();
     unsubscribe(connection, topics);
+    const std::lock_guard socket_lock(connection->socket_mutex);
+    connection->share->release();
   };
   // If the handshake fails, the handlers are destroyed without a call.
   const std::shared_ptr<void> registration(nullptr, [connection, on_close](void* /*unused*/) {
@@ -82,18 +88,46 @@ ApiResult<> StreamHub::accept(const StreamRequest& request, net::HttpResponder& 
   });
   // The client can see the end of the handshake before on_open runs, so events are collected from here on.
   TUVALO_TRY(subscribe(connection, request.topics));
-  const auto on_open = [connection, registration](std::shared_ptr<net::WebSocket> socket) {
+  const auto on_open = [this, connection, registration](std::shared_ptr<net::WebSocket> socket) {
     connection->set_socket(std::move(socket));
+    update_share(*connection);
   };
   const auto on_message = [this, connection](std::string_view message) {
     const SocketRequest command = parse_socket_request(message);
     const ApiResult<json::value> result = run_command(connection, command);
+    update_share(*connection);
     json::object reply;
     reply[result ? "result" : "error"] = result ? *result : describe_error(result.error());
     reply["id"] = command.id;
     connection->send(json::serialize(reply));
   };
   return accept_websocket(responder, {on_open, on_message, on_close});
+}
+
+void StreamHub::update_share(Connection& connection) {
+  std::unique_lock lock(mutex_);
+  const std::string owner = connection.owner != nullptr ? connection.owner->get_listen_key() : "";
+  lock.unlock();
+  const std::lock_guard socket_lock(connection.socket_mutex);
+  connection.share->set_owner(connection.socket, owner);
+}
+
+ApiResult<> StreamHub::count_market_topics(Connection& connection, size_t topic_count) {
+  UserStream* owner = connection.owner;
+  const size_t owned_count =
+      owner != nullptr ? std::min(topic_count, max_owned_topic_count - owner->market_topic_count_) : 0;
+  const size_t shared_count = topic_count - owned_count;
+  if (shared_topic_count_ + shared_count > max_shared_topic_count) {
+    return make_api_error(ErrorCode::too_many_requests,
+                          "All connections together can have at most {} market streams, and those with an API key or "
+                          "a listen key {} more for each account.",
+                          max_shared_topic_count, max_owned_topic_count);
+  }
+  if (owner != nullptr) owner->market_topic_count_ += owned_count;
+  connection.owned_topic_count += owned_count;
+  shared_topic_count_ += shared_count;
+  connection.shared_topic_count += shared_count;
+  return {};
 }
 
 UserStream* StreamHub::find_user_stream(const std::string& listen_key) const {
@@ -111,30 +145,27 @@ ApiResult<> StreamHub::subscribe(const ConnectionPtr& connection, const std::vec
     if (is_market_topic(topic)) TUVALO_TRY(parse_market_topic(topic));
   }
   const std::lock_guard lock(mutex_);
-  size_t market_subscription_count = market_subscription_count_;
+  size_t new_market_topic_count = 0;
   for (const std::string& topic : added) {
     const bool is_new = !connection->topics.contains(topic);
     if (is_market_topic(topic)) {
-      if (is_new && ++market_subscription_count > max_market_subscription_count) {
-        return make_api_error(ErrorCode::too_many_requests,
-                              "All connections together can have at most {} market streams.",
-                              max_market_subscription_count);
-      }
+      new_market_topic_count += is_new ? 1 : 0;
       continue;
     }
-    const UserStream* stream = find_user_stream(topic);
+    UserStream* stream = find_user_stream(topic);
     if (stream == nullptr) return make_api_error(ErrorCode::invalid_listen_key, "This listenKey does not exist.");
     if (stream->error_) return tl::unexpected(*stream->error_);
     if (is_new && stream->subscribers_.size() >= max_user_connection_count) {
       return make_api_error(ErrorCode::too_many_requests, "A listenKey can have at most {} connections.",
                             max_user_connection_count);
     }
+    if (connection->owner == nullptr) connection->owner = stream;
   }
   std::set<std::string> merged = connection->topics;
   merged.insert(added.begin(), added.end());
   if (merged.size() > max_topic_count) return make_limit_error();
+  TUVALO_TRY(count_market_topics(*connection, new_market_topic_count));
   connection->topics = std::move(merged);
-  market_subscription_count_ = market_subscription_count;
   for (const std::string& topic : added)
     (is_market_topic(topic) ? market_subscribers_[topic] : find_user_stream(topic)->subscribers_).insert(connection);
   return {};
@@ -145,7 +176,10 @@ void StreamHub::unsubscribe(const ConnectionPtr& connection, const std::vector<s
   for (const std::string& topic : topics) {
     if (connection->topics.erase(topic) == 0) continue;
     if (const auto found = market_subscribers_.find(topic); found != market_subscribers_.end()) {
-      market_subscription_count_ -= found->second.erase(connection);
+      found->second.erase(connection);
+      const bool is_shared = connection->shared_topic_count > 0;
+      --(is_shared ? connection->shared_topic_count : connection->owned_topic_count);
+      --(is_shared ? shared_topic_count_ : connection->owner->market_topic_count_);
       if (found->second.empty()) market_subscribers_.erase(found);
     } else if (UserStream* stream = find_user_stream(topic)) {
       stream->subscribers_.erase(connection);

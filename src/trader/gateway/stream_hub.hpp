@@ -4,6 +4,7 @@
 
 #include <mutex>
 
+#include "gateway/socket_share.hpp"
 #include "gateway/views.hpp"
 #include "util/task_runner.hpp"
 
@@ -24,7 +25,13 @@ std::optional<StreamRequest> parse_stream_request(const net::HttpRequest& reques
 // Thread-safe. All accounts share it.
 class StreamHub {
  public:
-  [[nodiscard]] ApiResult<> accept(const StreamRequest& request, net::HttpResponder& responder);
+  explicit StreamHub(size_t max_socket_count) : socket_table_(max_socket_count, SIZE_MAX) {}
+
+  // The connection counts toward the limits of `owner`, or else of the first listen key that it subscribes to.
+  [[nodiscard]] ApiResult<> accept(const StreamRequest& request, net::HttpResponder& responder,
+                                   UserStream* owner = nullptr);
+  // The WebSocket API's sockets are in it too.
+  net::ConnectionTable& get_socket_table() { return socket_table_; }
 
   // Those with a subscriber.
   std::set<std::string> list_market_topics() const;
@@ -40,8 +47,13 @@ class StreamHub {
     void close();
 
     StreamRequest request;
-    std::set<std::string> topics;  // Guarded by `mutex_`.
-    std::mutex socket_mutex;       // Guards the rest.
+    // `mutex_` guards these four. Each market topic counts toward the owner's limit or toward the shared one.
+    std::set<std::string> topics;
+    UserStream* owner = nullptr;
+    size_t owned_topic_count = 0;
+    size_t shared_topic_count = 0;
+    std::mutex socket_mutex;  // Guards the rest.
+    std::optional<SocketShare> share;
     std::shared_ptr<net::WebSocket> socket;
     std::vector<std::string> unsent_messages;
     bool is_closed = false;
@@ -52,14 +64,18 @@ class StreamHub {
 
   ApiResult<> subscribe(const ConnectionPtr& connection, const std::vector<std::string>& topics);
   void unsubscribe(const ConnectionPtr& connection, const std::vector<std::string>& topics);
+  // Needs `mutex_`.
+  ApiResult<> count_market_topics(Connection& connection, size_t topic_count);
+  void update_share(Connection& connection);
   ApiResult<json::value> run_command(const ConnectionPtr& connection, const SocketRequest& command);
   // Needs `mutex_`. The lookup is by a hash, so its duration does not show a key's prefix.
   UserStream* find_user_stream(const std::string& listen_key) const;
   static void send_event(const Subscribers& subscribers, const std::string& topic, const json::value& event);
 
+  net::ConnectionTable socket_table_;
   mutable std::mutex mutex_;
   std::map<std::string, Subscribers> market_subscribers_;  // No set is empty.
-  size_t market_subscription_count_ = 0;
+  size_t shared_topic_count_ = 0;
   std::map<crypto::Hash, UserStream*> user_streams_;
 };
 
@@ -92,7 +108,8 @@ class UserStream {
   std::string listen_key_;
   TaskRunner& runner_;
   const Clock& clock_;
-  // The hub's mutex guards these two.
+  // The hub's mutex guards these three.
+  size_t market_topic_count_ = 0;
   StreamHub::Subscribers subscribers_;
   std::optional<ApiError> error_ = ApiError{ErrorCode::unavailable, "The gateway is starting."};
 };

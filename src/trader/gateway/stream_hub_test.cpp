@@ -11,6 +11,7 @@ namespace {
 struct RecordingSocket final : net::WebSocket {
   void send(std::string message) override { calls.push_back(std::move(message)); }
   void close() override { calls.emplace_back("close"); }
+  void abort() override { calls.emplace_back("abort"); }
 
   std::vector<std::string> calls;
 };
@@ -34,7 +35,7 @@ struct StreamHubTest : testing::Test {
 
   InlineRunner runner;
   net::SystemRuntime runtime;
-  StreamHub hub;
+  StreamHub hub{8};
   UserStream stream{hub, "secret", runner, runtime.get_clock()};
   UpgradeResponder responder;
 };
@@ -72,8 +73,29 @@ TEST_F(StreamHubTest, LimitsTheMarketStreamsOfAllConnections) {
   EXPECT_EQ(hub.accept({.topics = {"!contractInfo"}}, others.emplace_back()).error().code,
             ErrorCode::too_many_requests);
   EXPECT_TRUE(hub.accept({.topics = {stream.get_listen_key()}}, others.emplace_back()));
+  for (int count = 0; count < 4; ++count) EXPECT_TRUE(hub.accept(request, others.emplace_back(), &stream));
+  EXPECT_FALSE(hub.accept(request, others.emplace_back(), &stream));
   others.pop_front();
   EXPECT_TRUE(hub.accept(request, others.emplace_back()));
+}
+
+TEST_F(StreamHubTest, NoClientEvictsTheSocketsOfAnAccountThatHasFewer) {
+  UserStream other_stream{hub, "other", runner, runtime.get_clock()};
+  std::deque<UpgradeResponder> responders;
+  const auto open_socket = [&](UserStream* owner) {
+    EXPECT_TRUE(hub.accept({}, responders.emplace_back(), owner));
+    auto socket = std::make_shared<RecordingSocket>();
+    responders.back().handlers.on_open(socket);
+    return socket;
+  };
+  const auto early_socket = open_socket(&stream);
+  const auto anonymous_socket = open_socket(nullptr);
+  for (int count = 0; count < 50; ++count) open_socket(nullptr), open_socket(&other_stream);
+  const auto late_socket = open_socket(&stream);
+  for (int count = 0; count < 50; ++count) open_socket(nullptr), open_socket(&other_stream);
+  EXPECT_THAT(anonymous_socket->calls, testing::ElementsAre("abort"));
+  EXPECT_THAT(early_socket->calls, testing::IsEmpty());
+  EXPECT_THAT(late_socket->calls, testing::IsEmpty());
 }
 
 }  // namespace

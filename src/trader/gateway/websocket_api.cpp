@@ -33,10 +33,13 @@ constexpr std::pair<std::string_view, std::string_view> routes_by_method[] = {
 
 class ApiSession {
  public:
-  ApiSession(Router& router, const Clock& clock)
-      : router_(router), clock_(clock), connect_time_ms_(clock.get_wall_time_ms()) {}
+  ApiSession(Router& router, net::ConnectionTable& socket_table, const Clock& clock)
+      : router_(router), share_(socket_table), clock_(clock), connect_time_ms_(clock.get_wall_time_ms()) {}
 
-  void on_open(std::shared_ptr<net::WebSocket> socket) { socket_ = std::move(socket); }
+  void on_open(std::shared_ptr<net::WebSocket> socket) {
+    socket_ = std::move(socket);
+    share_.set_owner(socket_, {});
+  }
 
   void on_message(std::string_view message) {
     const SocketRequest request = parse_socket_request(message);
@@ -89,9 +92,10 @@ class ApiSession {
     return {};
   }
 
-  ApiResult<ServedAccount*> authenticate(Access access, const Parameters& parameters) const {
+  ApiResult<ServedAccount*> authenticate(Access access, const Parameters& parameters) {
     ServedAccount* account = TUVALO_TRY(router_.find_account(access, parameters.find("apiKey"), "parameter 'apiKey'"));
     if (access == Access::signature) TUVALO_TRY(check_signature(parameters, account->credentials));
+    if (access != Access::open) share_.set_owner(socket_, account->stream.get_listen_key());
     return account;
   }
 
@@ -104,6 +108,7 @@ class ApiSession {
   }
 
   Router& router_;
+  SocketShare share_;
   const Clock& clock_;
   uint64_t connect_time_ms_;
   ServedAccount* account_ = nullptr;  // Of session.logon.
@@ -113,8 +118,9 @@ class ApiSession {
 
 }  // namespace
 
-net::WebSocketHandlers make_websocket_api_handlers(Router& router, const Clock& clock) {
-  const auto session = std::make_shared<ApiSession>(router, clock);
+net::WebSocketHandlers make_websocket_api_handlers(Router& router, net::ConnectionTable& socket_table,
+                                                   const Clock& clock) {
+  const auto session = std::make_shared<ApiSession>(router, socket_table, clock);
   return {.on_open = [session](std::shared_ptr<net::WebSocket> socket) { session->on_open(std::move(socket)); },
           .on_message = [session](std::string_view message) { session->on_message(message); }};
 }

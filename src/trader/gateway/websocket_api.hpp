@@ -9,6 +9,7 @@ namespace tuvalo::gateway {
 inline constexpr std::string_view websocket_api_path = "/ws-fapi/v1";
 
 // For one connection. The arguments must outlive the server.
-net::WebSocketHandlers make_websocket_api_handlers(Router& router, const Clock& clock);
+net::WebSocketHandlers make_websocket_api_handlers(Router& router, net::ConnectionTable& socket_table,
+                                                   const Clock& clock);
 
 }  // namespace tuvalo::gateway

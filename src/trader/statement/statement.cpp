@@ -40,7 +40,11 @@ class Updater {
     TUVALO_TRY(check_observer_holds(start_epoch));
     TUVALO_TRY(chain_.verify_certificate(summary_.tip));
     statement_.is_proven_complete = false;
-    for (const Entry& entry : statement_.entries) TUVALO_TRY(advance_position(entry));
+    if (!options_.on_entry) {
+      statement_.entry_count = statement_.entries.size();
+      statement_.positions.clear();
+      for (const Entry& entry : statement_.entries) TUVALO_TRY(advance_position(entry));
+    }
     TUVALO_TRY(scan_epochs(start_epoch));
     bool has_newest_entries = options_.proves_completeness;
     if (options_.proves_completeness) {
@@ -215,8 +219,10 @@ class Updater {
       for (const auto& [index, entry] : std::exchange(scan.found, {})) {
         TUVALO_TRY(check_balance(entry));
         TUVALO_TRY(advance_position(entry));
-        if (on_entry_ && find_last_entry(entry.epoch) != nullptr) statement_.entries.pop_back();
+        if ((on_entry_ || options_.on_entry) && find_last_entry(entry.epoch) != nullptr) statement_.entries.pop_back();
         statement_.entries.push_back(entry);
+        if (options_.on_entry) options_.on_entry(statement_.entry_count, entry);
+        ++statement_.entry_count;
         if (has_passed_range()) return {};
         if (on_entry_ && std::cmp_greater_equal(entry.time_ms, range_.first_ms)) on_entry_(entry, statement_.markets);
         if (statement_.epoch_info.epoch != entry.epoch) statement_.epoch_info = scan.committee->get_info();
@@ -238,11 +244,13 @@ class Updater {
   Result<> advance_position(const Entry& entry) {
     const protocol::Note& note = entry.note;
     if (note.kind != protocol::NoteKind::fill) return {};
-    const bool is_known = positions_.contains(note.market) || has_every_position_;
+    const bool is_known = statement_.positions.contains(note.market) || has_every_position_;
     const __int128 change = note.side == protocol::Side::buy ? note.size.value : -__int128{note.size.value};
-    const protocol::Size previous = std::exchange(positions_[note.market], note.position_size);
-    if (!is_known || previous.value + change == note.position_size.value) return {};
-    return make_error("it omitted a note before height {}: the position does not add up", entry.height);
+    protocol::Size& position = statement_.positions[note.market];
+    if (is_known && position.value + change != note.position_size.value)
+      return make_error("it omitted a note before height {}: the position does not add up", entry.height);
+    position = note.position_size;
+    return {};
   }
 
   // An epoch starts a few blocks after its announcement, and a checkpoint can lie between the two.
@@ -362,7 +370,6 @@ class Updater {
   ChainReader chain_;
   api::IndexSummary summary_;
   std::deque<EpochScan> scans_;
-  std::map<protocol::MarketId, protocol::Size> positions_;
   bool has_every_position_ = statement_.first_epoch == Epoch(1);  // an absent one is zero
   TimeRange range_;
   EntryHandler on_entry_;  // set only for a range

@@ -34,6 +34,9 @@ struct Statement {
   api::MarketDirectory markets{};            // at `height`; not saved
   uint64_t time_ms = 0;                      // of `height`; not saved
   bool has_newest_entries = false;           // proven: up to `height`, no note follows the last entry
+  // Not saved. An update with UpdateOptions::on_entry needs both from the previous one.
+  uint64_t entry_count = 0;
+  std::map<protocol::MarketId, protocol::Size> positions{};
 
   void encode_to(Encoder& encoder) const;
   void decode_from(Decoder& decoder);
@@ -50,6 +53,9 @@ struct UpdateOptions {
   std::function<void()> on_progress;
   // Leaves out the proof that no note follows the last entry, so the observer can withhold the newest entries.
   bool trusts_observer = false;
+  // Gets each new entry with its index, and Statement::entries then keeps only the last entry of each epoch. A proof
+  // that starts again passes the entries again, from index 0.
+  std::function<void(uint64_t index, const Entry&)> on_entry{};
 };
 inline constexpr uint32_t max_bucket_size = 1024;
 

@@ -1,0 +1,34 @@
+// Everything through which an account reaches time, randomness, disks and the observer. The simulator replaces it.
+#pragma once
+
+#include "crypto/random.hpp"
+#include "gateway/database.hpp"
+#include "statement/statement.hpp"
+#include "util/time.hpp"
+
+namespace tuvalo::gateway {
+
+// As statement::update_statement(), with the configured observer.
+using StatementUpdater =
+    std::function<Result<>(statement::Statement&, const crypto::ViewerKey&, const statement::UpdateOptions&)>;
+
+// How many rows of each list (ended orders, trades, incomes) are where.
+struct RowLimits {
+  size_t retained_count = 512;  // The newest stay in memory.
+  size_t min_batch_count = 1'536;
+  size_t max_batch_count = 4'096;
+  size_t page_count = 256;                   // Of one encrypted value of the archive.
+  uint64_t max_archived_count = 10'000'000;  // Past it, the archive removes its oldest pages.
+};
+
+struct Platform {
+  const Clock& clock;
+  std::function<uint64_t()> get_wall_time_us;
+  crypto::RandomSource& random;
+  storage::FileSystem& file_system;
+  DatabaseOpener open_database;
+  StatementUpdater update_statement;  // Empty without an observer.
+  RowLimits row_limits{};
+};
+
+}  // namespace tuvalo::gateway
