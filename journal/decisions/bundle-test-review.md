@@ -57,7 +57,7 @@ One pinned state hash, of the cascade trace, changed with the stored ranges of m
 | Test, checker or promise | Reason |
 |---|---|
 | The exchange's promise checker | "A move closed a group that is solvent" now excuses a cross group whose equity is below its [kept profit](kept-profit.md). That is the documented rule, but it covers the open bug [X66](../bugs/x66-account-below-kept-profit-closes-at-spike.md), so no random scenario reports it. One directed test does |
-| `tuvalo check` on a chain that began before version 4 | It does not check that the fund never pays, or that deleveraging is timely, even long after the upgrade. Either finding used to fail `--strict` as inconclusive |
+| `tuvalo check` on a chain that began before version 4 | It does not check that deleveraging is timely, which used to fail `--strict` as inconclusive. The check of the fund has been restored |
 | The priority of a pre-confirmation | `PriorityTest` and the tests of held promises now check `sequenced`. A program that still acts on the first event can be overtaken by an earlier leader's orders |
 | A batch's padding | Any bytes pass, where a change of any byte used to invalidate an order. Only the digest covers them |
 | A silent validator, with many clients in a process | One client is tested, where there were 20 |

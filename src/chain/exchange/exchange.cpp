@@ -283,6 +283,7 @@ uint32_t Exchange::get_block_work(AccountIndex account) const {
 
 Money Exchange::get_insurance_fund() const { return saturate_money(state_->treasury.insurance_fund); }
 Money Exchange::get_bad_debt() const { return saturate_money(state_->treasury.bad_debt); }
+bool Exchange::has_inherited_bankruptcies() const { return !state_->inherited_bankruptcies.empty(); }
 std::vector<std::pair<protocol::ClientOrderId, protocol::ClientOrderId>> Exchange::list_used_id_runs(
     AccountIndex account) const {
   TUVALO_ASSERT(account < get_account_count());

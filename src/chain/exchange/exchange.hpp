@@ -152,6 +152,8 @@ class Exchange {
   uint64_t get_resting_order_count() const;
   protocol::Money get_insurance_fund() const;
   protocol::Money get_bad_debt() const;
+  // Whether an account that the rules before version 4 left bankrupt has yet to be written off.
+  bool has_inherited_bankruptcies() const;
   // Visits every account.
   Totals compute_totals() const;
 

@@ -32,6 +32,7 @@ class BlockReplayer {
 
   // The traders for which the last block has an update.
   const std::vector<TraderIndex>& get_updated_traders() const { return updated_traders_; }
+  bool may_fund_pay() const { return model_->may_fund_pay(); }
   bool is_due_for_backstop(TraderIndex trader) const { return model_->is_due_for_backstop(account_indexes_[trader]); }
 
  private:

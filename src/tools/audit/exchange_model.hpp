@@ -37,6 +37,8 @@ class ExchangeModel {
   virtual bool is_resting(AccountIndex account, const protocol::CancelOrder& cancel) const = 0;
   // Whether the rules allow a refusal as `client_order_id_too_old` that the model would not return.
   virtual bool may_be_too_old(AccountIndex account, protocol::ClientOrderId id) const = 0;
+  // The fund paid under the rules before version 4, and pays for the bankruptcies that they have left.
+  virtual bool may_fund_pay() const { return false; }
   virtual bool is_due_for_backstop(AccountIndex account) const = 0;
   virtual Money get_balance(AccountIndex account) const = 0;
   // Requires that the account has had a fill in `market`.

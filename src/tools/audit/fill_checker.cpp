@@ -118,10 +118,10 @@ Objection FillChecker::find_neglected_account() {
 Objection FillChecker::recompute_block(const PublishedResult& result, std::span<const ExecutedOrder> orders,
                                        std::span<const UpdateRecord* const> updates) {
   for (const ExecutedOrder& order : orders) extend_coverage(order.trader, order.run_last_height);
+  const bool may_fund_pay = replayer_.may_fund_pay();
   if (Objection objection = replayer_.replay_block(result, orders, updates)) return objection;
   compare_with_reference(result, orders, updates);
-  // The fund paid under earlier rules, and still pays for the bankruptcies that they have left.
-  if (Objection objection = last_reference_height_ ? std::nullopt : find_fund_payment(updates)) return objection;
+  if (Objection objection = may_fund_pay ? std::nullopt : find_fund_payment(updates)) return objection;
   const auto is_covered = [&](const Coverage& coverage) {
     return coverage.covered_height == 0 || coverage.covered_height >= height_;
   };

@@ -102,6 +102,10 @@ class UpgradeModel final : public audit::ExchangeModel {
     return std::get<exchange::Exchange>(exchange_).is_resting(account, cancel);
   }
   bool may_be_too_old(AccountIndex /*account*/, ClientOrderId /*id*/) const override { return false; }
+  bool may_fund_pay() const override {
+    const auto* live_exchange = std::get_if<exchange::Exchange>(&exchange_);
+    return live_exchange == nullptr || live_exchange->has_inherited_bankruptcies();
+  }
   // That check is of the rules themselves.
   bool is_due_for_backstop(AccountIndex /*account*/) const override { return false; }
   Money get_balance(AccountIndex account) const override {

@@ -82,5 +82,14 @@ TEST_F(UpgradeAudit, RecomputesBothRulesAndFindsEachWrongOrMissingUpdate) {
   EXPECT_THAT(run_audit(Fault::missing_new_update), ElementsAre(HasSubstr("trader 1 never got its update")));
 }
 
+TEST_F(UpgradeAudit, TheFundIsCheckedFromTheFirstBlockAfterTheMigration) {
+  const auto model = make_upgrade_model(chain.genesis, 2);
+  model->begin_block({.height = Height(1), .time_ms = 1, .version = last_frozen_version});
+  model->end_block();
+  EXPECT_TRUE(model->may_fund_pay());
+  model->begin_block({.height = Height(2), .time_ms = 2, .version = latest_protocol_version});
+  EXPECT_FALSE(model->may_fund_pay());
+}
+
 }  // namespace
 }  // namespace tuvalo::load
