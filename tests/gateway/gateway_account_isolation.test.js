@@ -7,7 +7,7 @@ import { after, before, it } from "node:test";
 
 import { runTuvaloToExit, waitUntil } from "../harness/devnet.js";
 import { GatewayDevnet } from "./gateway_devnet.js";
-import { getOrder, openUserStream, placeOrder } from "./order_testing.js";
+import { getOrder, openSocket, openUserStream, placeOrder } from "./order_testing.js";
 import { SharedGateway } from "./shared_gateway.js";
 
 let devnet, shared;
@@ -119,6 +119,26 @@ it("names the key files that it ignores (G53)", async () => {
   for (const name of ["upper.KEY", "notepad.key.txt"]) await cp(shared.getKeyPath("zoe"), getPath(name));
   await symlink("missing", getPath("dangling.key"));
   for (const name of ["upper.KEY", "notepad.key.txt", "dangling.key"]) await shared.waitForLog(`${name} is ignored`);
+});
+
+it("keeps an account's WebSockets while other clients fill the table of them", async () => {
+  const openFileLimit = 512;
+  await restartGateway({ openFileLimit });
+  const zoe = await shared.connectTo("zoe");
+  const session = await openSocket(zoe, "/ws-fapi/v1");
+  const callSession = async (id) => {
+    session.send(JSON.stringify({ id, method: "userDataStream.start", params: { apiKey: zoe.api_key } }));
+    assert.equal((await waitUntil("the session answers", () => session.messages[id])).status, 200);
+  };
+  await callSession(0);
+  const sockets = [await openUserStream(zoe)];
+  for (let count = 0; count < openFileLimit; ++count)
+    sockets.push(await openSocket(zoe, count % 2 ? "/ws" : "/ws-fapi/v1"));
+  await waitUntil("the oldest socket without an account is closed", () => sockets[1].readyState === session.CLOSED);
+  sockets.push(await openUserStream(zoe));
+  await callSession(1);
+  assert.deepEqual([sockets[0].readyState, sockets.at(-1).readyState], [session.OPEN, session.OPEN]);
+  for (const socket of [session, ...sockets]) socket.terminate();
 });
 
 it("keeps open files for the journals in a flood of connections (G51)", async () => {

@@ -1,4 +1,4 @@
-// A client order id executes at most once, after both the chain and the gateway's list of orders have forgotten it.
+// A client order id executes at most once, after the chain has forgotten it and the gateway has archived its order.
 import assert from "node:assert/strict";
 import { existsSync } from "node:fs";
 import { rm } from "node:fs/promises";
@@ -7,10 +7,10 @@ import { after, before, test } from "node:test";
 
 import { waitUntil } from "../harness/devnet.js";
 import { GatewayDevnet, stopProcess } from "./gateway_devnet.js";
-import { BID, callUntilAnswered, placeOrder } from "./order_testing.js";
+import { BID, callUntilAnswered, getOrder, placeOrder } from "./order_testing.js";
 
 const ENTRY = { ...BID, price: "100000", newClientOrderId: "entry", newOrderRespType: "RESULT" };
-// More than the gateway's 100,000 orders and one batch of its archive.
+// More than the 100,000 orders that release 0.5.0 kept.
 const LATER_ORDER_COUNT = 109_000;
 let devnet, gateway, journalDirectory;
 
@@ -42,6 +42,22 @@ test("the name of a forgotten order stays taken, after a restart too", async () 
   gateway = await devnet.startGateway(0);
   assert.equal((await callUntilAnswered(gateway, "POST", "order", ENTRY)).code, -4116);
   assert.equal((await placeOrder(gateway, "unused")).status, "NEW");
+});
+
+test("an archived order and its trade are found, and paging lists every order once", async () => {
+  const entry = await getOrder(gateway, "entry");
+  assert.equal(entry.status, "FILLED");
+  for (const orderId of [entry.orderId, entry.chainOrderId]) {
+    assert.deepEqual(await callUntilAnswered(gateway, "GET", "order", { orderId }), entry);
+    assert.equal((await callUntilAnswered(gateway, "GET", "userTrades", { orderId }))[0].qty, "0.010");
+  }
+  const names = [];
+  for (let orderId = 1, page; page?.length !== 0; orderId = page.at(-1)?.orderId + 1) {
+    page = await callUntilAnswered(gateway, "GET", "allOrders", { orderId, limit: 1_500 });
+    names.push(...page.map(({ clientOrderId }) => clientOrderId));
+  }
+  assert.deepEqual([names[0], names.at(-1), new Set(names).size], ["entry", "unused", names.length]);
+  assert.ok(names.length >= LATER_ORDER_COUNT + 2);
 });
 
 test("a new journal sends no named order until the trader acknowledges that the chain has forgotten ids", async () => {

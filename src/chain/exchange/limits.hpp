@@ -20,6 +20,7 @@ inline constexpr size_t max_market_count = 1'024;
 inline constexpr size_t max_tier_count = 16;
 inline constexpr uint32_t shared_resting_orders = 1 << 22;
 inline constexpr uint32_t shared_triggers = 1 << 21;
+inline constexpr uint32_t liquidation_fee_ppm = 10'000;  // The most that a liquidation's fill pays.
 inline constexpr uint32_t max_resting_orders_per_account = 1 << 17;
 inline constexpr uint32_t max_triggers_per_account = 256;
 inline constexpr uint32_t max_blocked_ids_per_account = 1 << 16;

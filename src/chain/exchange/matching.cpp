@@ -11,7 +11,6 @@
 namespace tuvalo::exchange {
 namespace {
 
-constexpr uint32_t liquidation_fee_ppm = 10'000;
 
 struct Trade {
   FillOutcome maker;

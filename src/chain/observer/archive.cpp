@@ -83,6 +83,7 @@ Result<std::unique_ptr<Archive>> Archive::open(const ObserverConfig& config, con
   TUVALO_TRY(file_system.create_directory(index_directory));
   archive->index_ = TUVALO_TRY(TagIndex::open(index_directory / "tags"));
   archive->address_index_ = TUVALO_TRY(AddressIndex::open(index_directory / "addresses"));
+  archive->candle_index_ = TUVALO_TRY(CandleIndex::open(index_directory / "candles"));
   archive->history_path_ = index_directory / "history";
   TUVALO_TRY(archive->history_file_.open(archive->history_path_));
   TUVALO_TRY(archive->load_progress(chain_id, config.data_directory));
@@ -249,16 +250,25 @@ StorageResult<bool> Archive::extend_indexes() {
   // Statements need the markets, so they come first.
   if (backfill_height_ > 0) return backfill_market_heights().map([] { return true; });
   const Progress progress = get_progress();
-  Height height = std::max(TUVALO_TRY(address_index_->read_last_height()) + 1, progress.first_height);
+  CandleProgress candles = TUVALO_TRY(candle_index_->read_progress());
+  if (candles.first_height != progress.first_height) candles = {progress.first_height, progress.first_height - 1};
+  const Height last_address_height = TUVALO_TRY(address_index_->read_last_height());
+  const Height first_height = std::max(std::min(last_address_height, candles.last_height) + 1, progress.first_height);
+  Height height = first_height;
   for (size_t count = 0; count < heights_per_index_step && height <= progress.last_block->height; ++count, ++height) {
     const api::PublishedResult result = TUVALO_TRY(api::read_published_result(*results_, height));
-    TUVALO_TRY(address_index_->add_outputs(result.certificate.header, result.outputs));
+    const protocol::ResultHeader& header = result.certificate.header;
+    if (height > last_address_height) TUVALO_TRY(address_index_->add_outputs(header, result.outputs));
+    if (height <= candles.last_height) continue;
+    candle_index_->add_prices(header, result.public_result);
+    candles = {candles.first_height, height, header.time_ms};
   }
+  if (height > first_height) TUVALO_TRY(candle_index_->commit(candles));
   return height <= progress.last_block->height;
 }
 
 StorageResult<> Archive::probe_files() {
-  if (!(index_->has_all_files() && address_index_->has_all_files()) && !has_lost_index_files_.exchange(true))
+  if (!(index_->has_all_files() && address_index_->has_all_files() && candle_index_->has_all_files()) && !has_lost_index_files_.exchange(true))
     spdlog::error("the index has lost a file: stop the observer, and delete the directory \"index\" to rebuild it");
   const Progress progress = get_progress();
   bool is_history_intact = history_file_.is_at_path();

@@ -7,6 +7,7 @@
 
 #include "api/market_directory.hpp"
 #include "api/public_api.hpp"
+#include "observer/candle_index.hpp"
 #include "observer/config.hpp"
 #include "observer/history_file.hpp"
 #include "observer/tag_index.hpp"
@@ -60,7 +61,7 @@ class Archive {
   [[nodiscard]] StorageResult<> put_bodies(const protocol::FullBlock& block);
   // Makes every appended height durable, and prunes bodies.
   [[nodiscard]] StorageResult<> sync();
-  // Indexes the addresses of some stored heights, and the market changes of some that an earlier release stored.
+  // Indexes the addresses and prices of some stored heights, and the market changes of some that an earlier release stored.
   // Returns whether more remain. One thread calls it, which need not be the writer.
   [[nodiscard]] StorageResult<bool> extend_indexes();
 
@@ -79,6 +80,7 @@ class Archive {
   std::optional<protocol::Height> find_damaged_height(protocol::Height first_height = {}) const;
   storage::ResultStore& get_results() const { return *results_; }
   const storage::BatchLog& get_log() const { return *log_; }
+  const CandleIndex& get_candle_index() const { return *candle_index_; }
 
   Result<api::IndexSummary, api::HttpError> get_summary(protocol::Epoch first_counted_epoch) const;
   Result<api::LookupReply, api::HttpError> look_up_buckets(const api::LookupRequest& request, WorkerPool& pool) const;
@@ -105,6 +107,7 @@ class Archive {
   std::unique_ptr<storage::BatchLog> log_;
   std::unique_ptr<TagIndex> index_;
   std::unique_ptr<AddressIndex> address_index_;
+  std::unique_ptr<CandleIndex> candle_index_;
   storage::Path history_path_;
   HistoryFile history_file_;
   protocol::Height probed_history_height_;

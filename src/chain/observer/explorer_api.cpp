@@ -98,6 +98,35 @@ JsonResult find_output(const Archive& archive, const net::HttpRequest& request) 
   return json::object{{"height", position.height.value}, {"index", position.index}};
 }
 
+JsonResult list_candles(const CandleIndex& index, const net::HttpRequest& request) {
+  // With api::max_candle_count, it bounds the stored candles that one request reads.
+  constexpr uint64_t max_part_count = 60;
+  const uint64_t market = TUVALO_TRY(api::get_integer_parameter(request, "market"));
+  CandleQuery query{.market = static_cast<protocol::MarketId>(market),
+                    .interval_ms = TUVALO_TRY(api::get_integer_parameter(request, "interval_ms")),
+                    .to_ms = TUVALO_TRY(api::get_integer_parameter(request, "to_ms", UINT64_MAX)),
+                    .count = TUVALO_TRY(api::get_integer_parameter(request, "count", 500))};
+  if (net::find_parameter(request.query, "from_ms"))
+    query.from_ms = TUVALO_TRY(api::get_integer_parameter(request, "from_ms"));
+  if (query.interval_ms == 0 || query.interval_ms % api::minute_ms != 0 || query.get_part_count() > max_part_count)
+    return tl::unexpected(api::HttpError(400, "the parameter interval_ms must be 1 to 60 minutes, hours or days"));
+  if (query.market != market) return tl::unexpected(api::HttpError(400, "the parameter market is not a market's id"));
+  if (query.count > api::max_candle_count)
+    return tl::unexpected(api::HttpError(400, fmt::format("the parameter count is above {}", api::max_candle_count)));
+  const CandleProgress progress = TUVALO_TRY(index.read_progress());
+  json::array candles;
+  for (const api::Candle& candle : TUVALO_TRY(index.read_candles(query))) {
+    candles.emplace_back(json::object{{"time_ms", candle.time_ms},
+                                      {"open_ticks", candle.open.value},
+                                      {"high_ticks", candle.high.value},
+                                      {"low_ticks", candle.low.value},
+                                      {"close_ticks", candle.close.value}});
+  }
+  json::object reply{{"first_height", progress.first_height.value}, {"indexed_time_ms", progress.last_time_ms}};
+  reply["candles"] = std::move(candles);
+  return reply;
+}
+
 // An upstream that is no validator may be a private host, so its URL is not published.
 JsonResult list_validator_states(const PublicApiSources& sources, UpstreamProbe& probe) {
   const UpstreamProbe::States states = probe.poll_states();
@@ -240,6 +269,8 @@ void add_explorer_routes(api::PublicApi& public_api, const PublicApiSources& sou
   add_route("sample", {"height", "from", "count"}, sample_block);
   add_route("output", {"address"},
             [&archive](const auto&, const auto& request) { return find_output(archive, request); });
+  add_route("candles", {"market", "interval_ms", "from_ms", "to_ms", "count"},
+            [&archive](const auto&, const auto& request) { return list_candles(archive.get_candle_index(), request); });
   add_route("validators", {}, [&probe](const auto& data, const auto&) { return list_validator_states(data, probe); });
   const auto tracker = std::make_shared<MarketTracker>(sources.genesis, archive);
   add_route("markets", {}, [tracker](const auto& data, const auto&) { return tracker->list_markets(data); });

@@ -40,7 +40,8 @@ json::object describe_balance_change(const BalanceChange& change, const Markets&
     json::object fields{{"s", market.parameters.name},
                         {"pa", format_size(position.size, market)},
                         {"ep", format_average_price(position.entry_notional, position.size, market)},
-                        {"mt", get_name(mode)},
+                        {"cr", unknown_amount},
+ {"mt", get_name(mode)},
                         {"ps", "BOTH"}};
     if (position.size == Size()) {
       fields["up"] = format_money(Money());

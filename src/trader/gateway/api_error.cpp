@@ -3,6 +3,25 @@
 #include <boost/json/serialize.hpp>
 
 namespace tuvalo::gateway {
+namespace {
+
+// Hummingbot recognizes these errors by Binance's text, and without it takes an unknown outcome for a failure.
+std::string_view get_binance_text(ErrorCode code) {
+  switch (code) {
+    case ErrorCode::outcome_unknown:
+      return "Unknown error, please check your request or try again later.";
+    case ErrorCode::cancel_rejected:
+      return "Unknown order sent.";
+    case ErrorCode::no_such_order:
+      return "Order does not exist.";
+    case ErrorCode::timestamp:
+      return "Timestamp for this request is outside of the recvWindow.";
+    default:
+      return "";
+  }
+}
+
+}  // namespace
 
 unsigned get_http_status(const ApiResult<json::value>& result) {
   if (result) return 200;
@@ -21,7 +40,10 @@ unsigned get_http_status(const ApiResult<json::value>& result) {
 }
 
 json::value describe_error(const ApiError& error) {
-  json::object object{{"code", static_cast<int>(error.code)}, {"msg", error.message}};
+  std::string message = error.message;
+  if (const std::string_view text = get_binance_text(error.code); message.find(text) == std::string::npos)
+    message.append(" ").append(text);
+  json::object object{{"code", static_cast<int>(error.code)}, {"msg", message}};
   if (!error.data.is_null()) object["data"] = error.data;
   return object;
 }

@@ -31,6 +31,14 @@ void bind_config(launch::TomlSchema& schema, Config& config) {
   schema.bind("request_timeout_ms", config.request_timeout, 100ms);
   schema.bind("observer_url", config.observer_url);
   schema.bind("viewer_key_file", config.viewer_key_file);
+  schema.bind("reference_url", config.reference_url);
+  if (config.reference_url) {
+    schema.bind("reference_poll_interval_ms", config.reference_poll_interval, 50ms);
+    schema.bind_tables("reference_symbols", config.reference_symbols, [](launch::TomlSchema& table, ReferenceSymbol& entry) {
+      table.require("symbol", entry.symbol);
+      table.require("reference_symbol", entry.reference_symbol);
+    });
+  }
   if (!config.accounts_directory) return;
   schema.bind("max_account_action_rate", config.max_account_action_rate, 200, 1'000'000);
   schema.bind("max_account_pending_requests", config.max_account_pending_requests, 1, 1'000'000);
@@ -64,6 +72,7 @@ Result<> validate_config(const Config& config) {
   }
   if (config.request_timeout > 25s) return make_error("request_timeout_ms is above 25000");
   if (config.observer_url) TUVALO_TRY(net::parse_url(*config.observer_url));
+  if (config.reference_url) TUVALO_TRY(net::parse_url(*config.reference_url));
   return {};
 }
 

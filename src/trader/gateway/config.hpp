@@ -20,6 +20,12 @@ struct AccountFiles {
   Path data_directory;
 };
 
+// A market that has another name at the reference venue.
+struct ReferenceSymbol {
+  std::string symbol;
+  std::string reference_symbol;
+};
+
 struct Config {
   // Either the genesis file, or the chain id and client addresses of validators.
   std::optional<Path> genesis_file;
@@ -42,6 +48,11 @@ struct Config {
   // For the statement. The viewer key is needed only if `key_file` holds a trade-only key.
   std::optional<std::string> observer_url;
   std::optional<Path> viewer_key_file;
+
+  // A server with Binance's USD-M futures API, whose order books the gateway passes on.
+  std::optional<std::string> reference_url{};
+  std::vector<ReferenceSymbol> reference_symbols{};
+  Duration reference_poll_interval = 1s;
 
   // Of each account in `accounts_directory`: its actions a second, and its requests that have no reply yet.
   uint32_t max_account_action_rate = 2'000;

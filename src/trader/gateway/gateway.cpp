@@ -5,6 +5,7 @@
 
 #include "gateway/account_host.hpp"
 #include "gateway/market_data_service.hpp"
+#include "gateway/reference_venue.hpp"
 #include "gateway/request_guard.hpp"
 #include "gateway/websocket_api.hpp"
 #include "launch/genesis_file.hpp"
@@ -245,7 +246,9 @@ class Gateway {
       if (is_first && only_account_ == nullptr) start_answering();
     };
     const auto on_markets = [this, is_first](const MarketsPtr& markets) {
-      if (is_first) query_loop_.post([this, markets] { market_data_.on_markets(markets); });
+      if (!is_first) return;
+      query_loop_.post([this, markets] { market_data_.on_markets(markets); });
+      if (reference_venue_) reference_venue_->set_markets(markets);
     };
     return {loop_,
             platform_.clock,
@@ -254,6 +257,16 @@ class Gateway {
             on_markets,
             [this](const Error& error) { fail(error); },
             [this](const Error& error) { router_.set_connection_error(error); }};
+  }
+
+  Upstreams create_upstreams() {
+    const auto create_loop = [&]() -> net::Loop& { return runtime_.create_loop("upstream", net::Priority::normal); };
+    Upstreams upstreams;
+    if (config_.observer_url)
+      upstreams.observer = &observer_.emplace("observer_url", *config_.observer_url, create_loop(), platform_.clock);
+    if (config_.reference_url)
+      upstreams.reference_venue = &reference_venue_.emplace(config_, create_loop(), platform_.clock, streams_);
+    return upstreams;
   }
 
   const Config& config_;
@@ -269,12 +282,14 @@ class Gateway {
   std::vector<TaskRunner*> sync_loops_ =
       create_loops(runtime_, "sync", get_thread_count(sync_thread_count), net::Priority::latency_critical);
   // A quarter of the connections is left for HTTP requests.
-  StreamHub streams_{get_connection_limit() / 4 * 3};
+  StreamHub streams_{get_connection_limit() / 4 * 3, config_.reference_url.has_value()};
   MarketDataService market_data_{{storage::get_posix_file_system(), *sync_loops_.front(), compaction_loop_},
                                  query_loop_,
                                  runtime_.get_clock(),
                                  streams_};
   ChainConnection connection_{make_connection_environment(true), client_options_};
+  std::optional<Upstream> observer_;
+  std::optional<ReferenceVenue> reference_venue_;
   SharedServices shared_{
       loop_,
       platform_,
@@ -285,7 +300,8 @@ class Gateway {
       runtime_.create_loop("stream", net::Priority::normal),
       compaction_loop_,
       sync_loops_,
-      create_loops(runtime_, "statement", get_thread_count(statement_thread_count), net::Priority::normal)};
+      create_loops(runtime_, "statement", get_thread_count(statement_thread_count), net::Priority::normal),
+ create_upstreams()};
   AccountRegistry registry_;
   AccountHost host_{config_, shared_, registry_, [this] {
                       auto connection =

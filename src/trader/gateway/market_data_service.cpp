@@ -81,8 +81,10 @@ void MarketDataService::on_markets(const MarketsPtr& markets) {
 
 void MarketDataService::publish_topic(const std::string& name, const Markets& markets, uint64_t now_ms) {
   const MarketTopic topic = *parse_market_topic(name);
+  if (topic.kind == MarketTopic::Kind::trade || topic.needs_book()) return;
   const uint64_t period_ms = 1'000 * topic.period_s;
-  if (topic.kind == MarketTopic::Kind::mark_price && now_ms / period_ms == previous_time_ms_ / period_ms) return;
+  const bool is_periodic = topic.kind == MarketTopic::Kind::mark_price || topic.kind == MarketTopic::Kind::ticker;
+  if (is_periodic && now_ms / period_ms == previous_time_ms_ / period_ms) return;
   json::array events;
   for (const Market& market : markets.get_all()) {
     if (!topic.symbol.empty() && !is_equal_ignoring_case(topic.symbol, market.parameters.name)) continue;
@@ -105,14 +107,18 @@ std::optional<json::object> MarketDataService::describe_event(const MarketTopic&
   // An event has the current time, so it would present a stale price as a fresh one.
   if (market.status.is_mark_stale || market.status.oracle_price.value == 0) return std::nullopt;
   if (topic.kind == MarketTopic::Kind::mark_price) return describe_mark_price_event(market, now_ms);
+  if (topic.kind == MarketTopic::Kind::ticker)
+    return describe_ticker_event(history_.list_candles(market.id, ticker_interval_ms, now_ms - api::day_ms), market, now_ms);
   const uint64_t interval_ms = *parse_interval_ms(topic.interval);
   const std::vector<Candle> candles = history_.list_candles(market.id, interval_ms, now_ms - 2 * interval_ms);
   if (candles.empty()) return std::nullopt;
   // The first sample of a candle closes the one before it.
   const bool is_closed = candles.size() > 1 && previous_markets_ &&
                          previous_markets_->get_market(market.id).status.oracle_time_ms < candles.back().time_ms;
-  return describe_candle_event(candles[candles.size() - (is_closed ? 2 : 1)], topic.interval, is_closed, market,
-                               now_ms);
+  json::object event =
+      describe_candle_event(candles[candles.size() - (is_closed ? 2 : 1)], topic.interval, is_closed, market, now_ms);
+  if (topic.kind == MarketTopic::Kind::candle) event["e"] = "kline";
+  return event;
 }
 
 }  // namespace tuvalo::gateway

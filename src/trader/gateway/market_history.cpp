@@ -3,30 +3,15 @@
 namespace tuvalo::gateway {
 namespace {
 
-constexpr uint64_t minute_ms = 60'000;
-constexpr uint64_t hour_ms = 60 * minute_ms;
-constexpr uint64_t day_ms = 24 * hour_ms;
-constexpr uint64_t week_ms = 7 * day_ms;
+using api::day_ms;
+using api::hour_ms;
+using api::minute_ms;
+using api::week_ms;
+
 // A sample is one validator's word, and one with a time far ahead would hide all later samples.
 constexpr uint64_t max_time_lead_ms = 2 * minute_ms;
 
-// Ignores a `part` that precedes the last candle.
-template <class Candles>
-void merge_candle(Candles& candles, Candle part, uint64_t interval_ms) {
-  part.time_ms = get_open_time_ms(part.time_ms, interval_ms);
-  if (candles.empty() || candles.back().time_ms < part.time_ms) return candles.push_back(part);
-  if (Candle& last = candles.back(); last.time_ms == part.time_ms) {
-    last = {last.time_ms, last.open, std::max(last.high, part.high), std::min(last.low, part.low), part.close};
-  }
-}
-
 }  // namespace
-
-uint64_t get_open_time_ms(uint64_t time_ms, uint64_t interval_ms) {
-  // Weeks start on Monday, and time 0 was a Thursday.
-  const uint64_t offset_ms = interval_ms == week_ms ? 3 * day_ms : 0;
-  return time_ms - std::min(time_ms, (time_ms + offset_ms) % interval_ms);
-}
 
 ApiResult<uint64_t> parse_interval_ms(std::string_view text) {
   return parse_choice<uint64_t>("interval", text,

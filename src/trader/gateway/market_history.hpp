@@ -4,19 +4,16 @@
 
 #include <deque>
 
+#include "api/candle.hpp"
 #include "gateway/markets.hpp"
 
 namespace tuvalo::gateway {
 
-struct Candle {
-  uint64_t time_ms = 0;  // When it opens.
-  protocol::Price open;
-  protocol::Price high;
-  protocol::Price low;
-  protocol::Price close;
-  TUVALO_FIELDS(time_ms, open, high, low, close)
-  bool operator==(const Candle&) const = default;
-};
+using api::Candle;
+using api::get_open_time_ms;
+
+// Of the candles from which a ticker of 24 hours is computed.
+inline constexpr uint64_t ticker_interval_ms = 5 * api::minute_ms;
 
 struct CandleClosed {
   protocol::MarketId market = 0;
@@ -34,8 +31,6 @@ struct FundingRate {
 
 // Reads one of Binance's intervals, from "1m" to "1w".
 [[nodiscard]] ApiResult<uint64_t> parse_interval_ms(std::string_view text);
-// The start of the candle that contains `time_ms`.
-uint64_t get_open_time_ms(uint64_t time_ms, uint64_t interval_ms);
 
 class MarketHistory {
  public:

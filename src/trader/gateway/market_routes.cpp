@@ -1,6 +1,7 @@
 #include "exchange/decimal.hpp"
 #include "gateway/completeness.hpp"
 #include "gateway/market_data_service.hpp"
+#include "gateway/reference_venue.hpp"
 #include "gateway/routes.hpp"
 
 namespace tuvalo::gateway {
@@ -17,10 +18,6 @@ tl::unexpected<ApiError> make_unread_markets_error() {
   return make_api_error(ErrorCode::unavailable, "The gateway reaches too few validators to read the markets.");
 }
 
-Route make_public_route(const PublicHandler& handler, Access access = Access::open) {
-  return {access, handler, handler};
-}
-
 Route make_public_query_route(std::function<ApiResult<json::value>(const ChainConnection&)> query) {
   return make_public_route([query = std::move(query)](PublicServices& services, const Parameters&, const Reply& reply) {
     reply(query(services.chain));
@@ -32,9 +29,8 @@ Route make_public_query_route(std::function<ApiResult<json::value>(const ChainCo
 Route make_market_route(ApiResult<json::value> (*answer)(const MarketQuery&), Access access = Access::open) {
   const auto handler = [answer](PublicServices& services, const Parameters& parameters,
                                 const Reply& reply) -> ApiResult<> {
-    if (!services.chain.has_read_markets()) return make_unread_markets_error();
     services.query_runner.post(
-        [=, &data = services.market_data, markets = services.chain.get_markets(),
+        [=, &data = services.market_data, markets = TUVALO_TRY(get_read_markets(services.chain)),
          now_ms = services.chain.get_time_ms()] { reply(answer({*markets, data, parameters, now_ms})); });
     return ApiResult<>();
   };
@@ -103,42 +99,6 @@ ApiResult<json::value> list_funding_rates(const MarketQuery& query) {
   return rows;
 }
 
-// Fails if an interval that has ended lacks a candle, from the page's start time to its end.
-ApiResult<> check_candles(std::span<const Candle> candles, const Page& page, uint64_t interval_ms, uint64_t now_ms) {
-  const auto make_gap_error = [](uint64_t start_time_ms, uint64_t end_time_ms) {
-    return make_api_error(ErrorCode::outcome_unknown,
-                          "The gateway has no candles from time {} to {}: it records them only while it runs and the "
-                          "price is fed. Use a later startTime, or none for the newest candles that it has.",
-                          start_time_ms, end_time_ms);
-  };
-  uint64_t next_time_ms = page.start_time_ms;
-  if (page.skipped_row_count > 0 && !candles.empty()) next_time_ms += page.skipped_row_count * interval_ms;
-  for (const Candle& candle : candles) {
-    if (candle.time_ms >= next_time_ms + interval_ms) return make_gap_error(next_time_ms, candle.time_ms);
-    next_time_ms = candle.time_ms + interval_ms;
-  }
-  if (candles.size() == page.row_count || page.skipped_row_count > 0 || next_time_ms > now_ms) return {};
-  const uint64_t open_time_ms = get_open_time_ms(next_time_ms + interval_ms - 1, interval_ms);
-  if (open_time_ms > page.end_time_ms || open_time_ms + interval_ms > now_ms) return {};
-  return make_gap_error(open_time_ms, std::min(page.end_time_ms, now_ms));
-}
-
-ApiResult<json::value> list_candles(const MarketQuery& query) {
-  const Market& market =
-      *TUVALO_TRY(query.markets.require_symbol(query.parameters, query.parameters.find("pair") ? "pair" : "symbol"));
-  const uint64_t interval_ms = TUVALO_TRY(query.parameters.get_text("interval").and_then(parse_interval_ms));
-  const Page page = TUVALO_TRY(Page::parse(query.markets, query.parameters, 500));
-  const std::vector<Candle> candles = query.data.get_history().list_candles(market.id, interval_ms, page.start_time_ms);
-  const auto find_candle = [&](const Candle& candle) { return candle.time_ms <= page.end_time_ms ? &candle : nullptr; };
-  const std::vector<Candle> selected = page.select<Candle>(candles.begin(), candles.end(), find_candle);
-  if (page.has_start) TUVALO_TRY(check_candles(selected, page, interval_ms, query.now_ms));
-  json::array rows;
-  for (const Candle& candle : selected) {
-    rows.emplace_back(describe_candle(candle, interval_ms, market));
-  }
-  return rows;
-}
-
 ApiResult<json::value> list_price_history(const MarketQuery& query) {
   const Market& market = *TUVALO_TRY(query.markets.require_symbol(query.parameters));
   const uint64_t start_time_ms = TUVALO_TRY(query.parameters.get_integer("startTime", UINT64_MAX, 0));
@@ -176,28 +136,56 @@ Route make_status_route() {
 ApiResult<json::value> refuse_private_data(const ChainConnection& /*chain*/) {
   return make_api_error(
       ErrorCode::unsupported,
-      "The book is private: there is no depth, trade tape or open interest. See premiumIndex and markPriceKlines.");
+      "The book is private: there is no trade tape or open interest. See premiumIndex and klines.");
+}
+
+// `answer` runs on the venue's runner.
+Route make_venue_route(ApiResult<json::value> (*answer)(ReferenceVenue&, const Markets&, const Parameters&)) {
+  return make_public_route([answer](PublicServices& services, const Parameters& parameters,
+                                    const Reply& reply) -> ApiResult<> {
+    ReferenceVenue* venue = services.upstreams.reference_venue;
+    if (venue == nullptr) return make_missing_venue_error();
+    const MarketsPtr markets = TUVALO_TRY(get_read_markets(services.chain));
+    return venue->get_upstream().post_task([=] { reply(answer(*venue, *markets, parameters)); });
+  });
+}
+
+ApiResult<json::value> get_depth(ReferenceVenue& venue, const Markets& markets, const Parameters& parameters) {
+  const Market& market = *TUVALO_TRY(markets.require_symbol(parameters));
+  return venue.describe_depth(market, TUVALO_TRY(parameters.get_integer("limit", 1'000, 500)));
+}
+
+ApiResult<json::value> get_book_tickers(ReferenceVenue& venue, const Markets& markets, const Parameters& parameters) {
+  const Market* market = TUVALO_TRY(markets.find_symbol(parameters));
+  return market != nullptr ? venue.describe_book_ticker(*market) : venue.list_book_tickers(markets);
 }
 
 }  // namespace
 
+ApiResult<MarketsPtr> get_read_markets(const ChainConnection& chain) {
+  if (!chain.has_read_markets()) return make_unread_markets_error();
+  return chain.get_markets();
+}
+
 void add_market_routes(Routes& routes) {
   routes.insert({
-      {"GET /fapi/v1/ping", make_public_query_route([](const ChainConnection&) { return json::object(); })},
-      {"GET /fapi/v1/time", make_public_query_route(get_time)},
       {"GET /fapi/v1/exchangeInfo", make_market_route(get_exchange_info)},
       {"GET /fapi/v1/premiumIndex", make_premium_index_route()},
       {"GET /fapi/v1/fundingInfo", make_market_route(get_funding_info)},
       {"GET /fapi/v1/fundingRate", make_market_route(list_funding_rates)},
-      {"GET /fapi/v1/markPriceKlines", make_market_route(list_candles)},
-      {"GET /fapi/v1/indexPriceKlines", make_market_route(list_candles)},
+      {"GET /fapi/v1/depth", make_venue_route(get_depth)},
+      {"GET /fapi/v1/ticker/bookTicker", make_venue_route(get_book_tickers)},
       {"GET /fapi/v1/leverageBracket", make_market_route(get_leverage_brackets, Access::signature)},
       {"GET /tuvalo/v1/status", make_status_route()},
       {"GET /tuvalo/v1/prices", make_market_route(list_price_history)},
   });
-  for (const char* path :
-       {"v1/depth", "v1/trades", "v1/historicalTrades", "v1/aggTrades", "v1/klines", "v1/openInterest",
-        "v1/ticker/24hr", "v1/ticker/bookTicker", "v1/ticker/price", "v2/ticker/price"}) {
+  // Clients of the futures API also check their connection and their clock on the spot API.
+  for (const char* prefix : {"/fapi/v1", "/api/v3"}) {
+    routes.emplace(fmt::format("GET {}/ping", prefix),
+                   make_public_query_route([](const ChainConnection&) { return json::object(); }));
+    routes.emplace(fmt::format("GET {}/time", prefix), make_public_query_route(get_time));
+  }
+  for (const char* path : {"v1/trades", "v1/historicalTrades", "v1/aggTrades", "v1/openInterest"}) {
     routes.emplace(fmt::format("GET /fapi/{}", path), make_public_query_route(refuse_private_data));
   }
 }

@@ -6,12 +6,16 @@
 namespace tuvalo::gateway {
 
 struct MarketTopic {
-  enum class Kind : uint8_t { mark_price, mark_candle, contract_info };
+  // A `trade` topic never has an event.
+  enum class Kind : uint8_t { mark_price, mark_candle, candle, ticker, contract_info, trade, depth, book_ticker };
 
   Kind kind = Kind::mark_price;
   std::string symbol{};    // Empty for all markets.
   uint64_t period_s = 1;   // Between two mark price events.
   std::string interval{};  // Of a candle.
+  size_t level_count = 0;  // Of a depth's events. Zero for the changes of all levels.
+
+  bool needs_book() const { return kind >= Kind::depth; }
 };
 
 [[nodiscard]] ApiResult<MarketTopic> parse_market_topic(std::string_view name);

@@ -16,6 +16,13 @@ Money get_tier_cap(const Market& market, size_t tier_index) {
   return tier_index + 1 < tiers.size() ? tiers[tier_index + 1].notional_floor : Money(exchange::max_notional);
 }
 
+// Clients hold prices and quantities in 64 bits with 9 decimals, and skip a market whose filters exceed that.
+int64_t limit_listed_count(int64_t unit_count, Decimal unit) {
+  __int128 max_value = 9'000'000'000;
+  for (int digit = 0; digit < unit.scale; ++digit) max_value *= 10;
+  return static_cast<int64_t>(std::min<__int128>(unit_count, max_value / unit.mantissa));
+}
+
 std::string format_funding_rate(int64_t rate_ppb) { return exchange::format_multiple(rate_ppb, {1, 9}); }
 
 uint64_t get_next_funding_time_ms(uint64_t now_ms) { return (now_ms / funding_interval_ms + 1) * funding_interval_ms; }
@@ -32,8 +39,8 @@ json::object describe_market(const Market& market) {
   const std::string_view quote = settlement_asset;
   const std::string lot = format_size(Size(1), market);
   const std::string tick = format_price(Price(1), market);
-  const std::string max_size = format_size(Size(exchange::max_size), market);
-  const std::string max_price = format_price(get_max_price(market), market);
+  const std::string max_size = format_size(Size(limit_listed_count(exchange::max_size, parameters.lot)), market);
+  const std::string max_price = format_price(Price(limit_listed_count(get_max_price(market).value, parameters.tick)), market);
   json::array filters;
   filters.push_back({{"filterType", "PRICE_FILTER"}, {"tickSize", tick}, {"minPrice", tick}, {"maxPrice", max_price}});
   for (const char* type : {"LOT_SIZE", "MARKET_LOT_SIZE"}) {
@@ -50,10 +57,15 @@ json::object describe_market(const Market& market) {
           {"pair", name},
           {"contractType", "PERPETUAL"},
           {"deliveryDate", perpetual_delivery_time_ms},
+          {"onboardDate", 0},
           {"status", format_contract_status(market.status.state)},
           {"marketState", get_name(market.status.state)},
           {"isMarkStale", market.status.is_mark_stale},
           {"underlyingType", "COIN"},
+ {"underlyingSubType", json::array()},
+ {"settlePlan", 0},
+ {"triggerProtect", "0"},
+ {"liquidationFee", exchange::format_multiple(exchange::liquidation_fee_ppm, {1, 6})},
           {"maintMarginPercent", exchange::format_multiple(parameters.tiers.front().maintenance_margin_bps, {1, 2})},
           {"requiredMarginPercent", exchange::format_multiple(parameters.tiers.front().initial_margin_bps, {1, 2})},
           {"marketTakeBound", format_bps(std::min<int64_t>(PlaceOrder().max_slippage_bps, parameters.price_band_bps))},
@@ -183,9 +195,48 @@ json::object describe_candle_event(const Candle& candle, std::string_view interv
                       {"h", format_price(candle.high, market)},
                       {"l", format_price(candle.low, market)},
                       {"c", format_price(candle.close, market)},
-                      {"v", "0"},
                       {"x", is_closed}};
-  return {{"e", "markPrice_kline"}, {"E", now_ms}, {"ps", market.parameters.name}, {"k", std::move(fields)}};
+  // Volumes, and the count and ids of trades.
+  fields.insert({{"v", "0"}, {"q", "0"}, {"V", "0"}, {"Q", "0"}, {"B", "0"}, {"n", 0}, {"f", -1}, {"L", -1}});
+  const std::string& name = market.parameters.name;
+  return {{"e", "markPrice_kline"}, {"E", now_ms}, {"s", name}, {"ps", name}, {"k", std::move(fields)}};
+}
+
+// Binance gives the same zeros and ids for a market without a trade.
+json::object describe_day_ticker(const std::vector<Candle>& candles, const Market& market) {
+  const Price price = market.status.oracle_price;
+  const uint64_t time_ms = market.status.oracle_time_ms;
+  Candle day{time_ms, price, price, price, price};
+  for (auto candle = candles.rbegin(); candle != candles.rend(); ++candle) day = join_candles(*candle, day);
+  const double change_percent = 100.0 * static_cast<double>((price - day.open).value) / static_cast<double>(day.open.value);
+  return {{"symbol", market.parameters.name},
+          {"priceChange", format_price(price - day.open, market)},
+          {"priceChangePercent", fmt::format("{:.3f}", change_percent)},
+          {"weightedAvgPrice", "0"},
+          {"lastPrice", format_price(price, market)},
+          {"lastQty", "0"},
+          {"openPrice", format_price(day.open, market)},
+          {"highPrice", format_price(day.high, market)},
+          {"lowPrice", format_price(day.low, market)},
+          {"volume", "0"},
+          {"quoteVolume", "0"},
+          {"openTime", day.time_ms},
+          {"closeTime", time_ms},
+          {"firstId", -1},
+          {"lastId", -1},
+          {"count", 0}};
+}
+
+json::object describe_ticker_event(const std::vector<Candle>& candles, const Market& market, uint64_t now_ms) {
+  constexpr std::pair<const char*, const char*> names[] = {
+      {"s", "symbol"},    {"p", "priceChange"}, {"P", "priceChangePercent"}, {"w", "weightedAvgPrice"},
+      {"c", "lastPrice"}, {"Q", "lastQty"},     {"o", "openPrice"},          {"h", "highPrice"},
+      {"l", "lowPrice"},  {"v", "volume"},      {"q", "quoteVolume"},        {"O", "openTime"},
+      {"C", "closeTime"}, {"F", "firstId"},     {"L", "lastId"},             {"n", "count"}};
+  const json::object ticker = describe_day_ticker(candles, market);
+  json::object event{{"e", "24hrTicker"}, {"E", now_ms}};
+  for (const auto& [short_name, name] : names) event[short_name] = ticker.at(name);
+  return event;
 }
 
 }  // namespace tuvalo::gateway

@@ -54,10 +54,16 @@ const Market& Markets::get_market(protocol::MarketId id) const {
   return id < markets_.size() ? markets_[id] : placeholder;
 }
 
+const Market* Markets::find_market(std::string_view symbol) const {
+  std::string name(symbol);
+  for (char& character : name) character = static_cast<char>(std::toupper(static_cast<unsigned char>(character)));
+  const auto found = ids_by_symbol_.find(name);
+  return found != ids_by_symbol_.end() ? &markets_[found->second] : nullptr;
+}
+
 ApiResult<const Market*> Markets::require_symbol(const Parameters& parameters, std::string_view name) const {
-  const auto found = ids_by_symbol_.find(boost::to_upper_copy(std::string(TUVALO_TRY(parameters.get_text(name)))));
-  if (found == ids_by_symbol_.end()) return make_api_error(ErrorCode::invalid_symbol, "Invalid symbol.");
-  return &markets_[found->second];
+  if (const Market* market = find_market(TUVALO_TRY(parameters.get_text(name)))) return market;
+  return make_api_error(ErrorCode::invalid_symbol, "Invalid symbol.");
 }
 
 ApiResult<const Market*> Markets::find_symbol(const Parameters& parameters) const {

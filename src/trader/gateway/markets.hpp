@@ -25,6 +25,8 @@ class Markets {
   // A market that was listed since the last refresh gets a placeholder, in ticks and lots.
   const Market& get_market(protocol::MarketId id) const;
 
+  // Null for an unknown `symbol`, which matches in any letter case.
+  const Market* find_market(std::string_view symbol) const;
   // Both read a parameter that holds a symbol. The second returns null if `symbol` is absent.
   [[nodiscard]] ApiResult<const Market*> require_symbol(const Parameters& parameters,
                                                         std::string_view name = "symbol") const;

@@ -80,15 +80,13 @@ void clear_unknown_terms(json::object& object, const Order& order, std::initiali
 }
 
 // Clients replace a null cost with the filled size times the limit price.
-constexpr const char* unknown_cost = "NaN";
-
 std::string describe_filled_notional(const Order& order) {
-  return order.is_filled_notional_known() ? format_money(order.filled_notional) : unknown_cost;
+  return order.is_filled_notional_known() ? format_money(order.filled_notional) : unknown_amount;
 }
 
 std::string describe_average_price(const Order& order, const Market& market) {
   return order.is_filled_notional_known() ? format_average_price(order.filled_notional, order.filled_size, market)
-                                          : unknown_cost;
+                                          : unknown_amount;
 }
 
 // The fields that Binance does not have.
@@ -171,6 +169,10 @@ json::object describe_trade_event(const OrderChange& change, const Market& marke
                  {"N", settlement_asset},
                  {"t", trade.id},
                  {"m", trade.fill.type == FillType::maker},
+                 {"b", unknown_amount},
+ {"a", unknown_amount},
+ {"si", 0},
+ {"ss", 0},
                  {"rp", format_money(trade.fill.realized_pnl)}});
   clear_unknown_terms(fields, order, {"o", "ot", "f", "sp", "R", "cp"});
   return fields;
@@ -263,7 +265,7 @@ json::object describe_trade(const Trade& trade, const Market& market) {
 std::vector<json::object> describe_order_change(const OrderChange& change, const Market& market, uint64_t now_ms) {
   std::vector<json::object> events;
   const auto add_event = [&](const char* type, json::object fields) {
-    if (!change.order.is_filled_notional_known()) fields["Z"] = unknown_cost;
+    if (!change.order.is_filled_notional_known()) fields["Z"] = unknown_amount;
     events.push_back({{"e", type}, {"E", now_ms}, {"T", change.order.update_time_ms}});
     events.back().emplace("o", std::move(fields));
   };

@@ -15,11 +15,12 @@ Router::Router(const SharedServices& shared, const AccountRegistry& registry, si
     : registry_(registry),
       public_lane_{
           {shared.loop, shared.platform.clock}, {shared.query_runner, shared.platform.clock}, max_unanswered_count},
-      public_services_{shared.connection, public_lane_.query_runner, shared.market_data},
+      public_services_{shared.connection, public_lane_.query_runner, shared.market_data, shared.upstreams},
       clock_(shared.platform.clock) {
   add_order_routes(routes_);
   add_history_routes(routes_);
   add_market_routes(routes_);
+  add_candle_routes(routes_);
   add_account_routes(routes_);
   add_page_routes(routes_);
   for (auto& [name, route] : routes_) route.parameter_names = find_parameter_names(name);

@@ -7,14 +7,23 @@
 namespace tuvalo::gateway {
 
 class MarketDataService;
+class ReferenceVenue;
 class StatementService;
+class Upstream;
 struct AccountIdentity;
+
+// Each is null unless it is configured.
+struct Upstreams {
+  Upstream* observer = nullptr;
+  ReferenceVenue* reference_venue = nullptr;
+};
 
 // What a request without an API key may use.
 struct PublicServices {
   const ChainConnection& chain;
   TaskRunner& query_runner;              // Formats long replies.
   const MarketDataService& market_data;  // Use it on `query_runner` only.
+  Upstreams upstreams;
 };
 
 // Those of the account whose API key the request has.
@@ -44,7 +53,15 @@ using Routes = std::map<std::string, Route, std::less<>>;
 void add_order_routes(Routes& routes);
 void add_history_routes(Routes& routes);
 void add_market_routes(Routes& routes);
+void add_candle_routes(Routes& routes);
 void add_account_routes(Routes& routes);
+
+inline Route make_public_route(const PublicHandler& handler, Access access = Access::open) {
+  return {access, handler, handler};
+}
+
+// Fails while the gateway knows only the markets of the genesis.
+[[nodiscard]] ApiResult<MarketsPtr> get_read_markets(const ChainConnection& chain);
 
 // For an endpoint that answers at once.
 inline Handler make_query_handler(std::function<ApiResult<json::value>(Services&, const Parameters&)> query) {

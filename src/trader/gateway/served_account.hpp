@@ -28,6 +28,7 @@ struct SharedServices {
   TaskRunner& compaction_runner;
   std::vector<TaskRunner*> sync_runners;
   std::vector<TaskRunner*> statement_runners;
+  Upstreams upstreams{};
 };
 
 // It lives until every thread has stopped, since tasks refer to it.

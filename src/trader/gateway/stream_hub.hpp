@@ -25,7 +25,8 @@ std::optional<StreamRequest> parse_stream_request(const net::HttpRequest& reques
 // Thread-safe. All accounts share it.
 class StreamHub {
  public:
-  explicit StreamHub(size_t max_socket_count) : socket_table_(max_socket_count, SIZE_MAX) {}
+  explicit StreamHub(size_t max_socket_count, bool has_reference_venue = false)
+ : socket_table_(max_socket_count, SIZE_MAX), has_reference_venue_(has_reference_venue) {}
 
   // The connection counts toward the limits of `owner`, or else of the first listen key that it subscribes to.
   [[nodiscard]] ApiResult<> accept(const StreamRequest& request, net::HttpResponder& responder,
@@ -73,6 +74,7 @@ class StreamHub {
   static void send_event(const Subscribers& subscribers, const std::string& topic, const json::value& event);
 
   net::ConnectionTable socket_table_;
+  bool has_reference_venue_;
   mutable std::mutex mutex_;
   std::map<std::string, Subscribers> market_subscribers_;  // No set is empty.
   size_t shared_topic_count_ = 0;

@@ -9,6 +9,8 @@ namespace tuvalo::gateway {
 using exchange::format_money;
 
 inline constexpr const char* settlement_asset = "USDC";
+// For an amount that the gateway does not know, in a field that clients require.
+inline constexpr const char* unknown_amount = "NaN";
 inline constexpr int64_t bps_scale = 10'000;
 
 inline std::string format_price(protocol::Price price, const Market& market) {

@@ -1,0 +1,110 @@
+// Candles and tickers come from the oracle's prices, and a book only from the configured reference venue.
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import { waitUntil } from "../harness/devnet.js";
+import { fetchJson } from "../harness/observations.js";
+import { startFrameworkDevnet, waitForMessage } from "./framework_testing.js";
+import { stopProcess } from "./gateway_devnet.js";
+import { openSocket } from "./order_testing.js";
+
+const readPublic = async (gateway, target) => (await gateway.send("GET", `/fapi/v1/${target}`)).body;
+
+test("market data", async (context) => {
+  const { devnet, venue, gateway, counterparty, placeCounterOrder } = await startFrameworkDevnet(context);
+  const [observer] = (await devnet.devnet.readNodes()).observers;
+
+  await context.test("without a venue there is no book, and the error names the setting", async () => {
+    for (const target of ["depth?symbol=BTCUSDC", "ticker/bookTicker"])
+      assert.match((await readPublic(counterparty, target)).msg, /set reference_url/);
+    await assert.rejects(openSocket(counterparty, "/ws/btcusdc@depth"), /400/);
+  });
+
+  await context.test("the depth is the venue's, which gets no credentials", async () => {
+    await placeCounterOrder({ price: "99995" });
+    const depth = await readPublic(gateway, "depth?symbol=BTCUSDC&limit=1");
+    assert.deepEqual([depth.bids, depth.asks], [[venue.book.bids[0]], [venue.book.asks[0]]]);
+    assert.equal(depth.referenceSymbol, "BTCUSDT");
+    const tickers = await readPublic(gateway, "ticker/bookTicker");
+    assert.deepEqual(
+      tickers.map(({ symbol, bidPrice }) => [symbol, bidPrice]),
+      [["BTCUSDC", "99990.0"]],
+    );
+    assert.match((await readPublic(gateway, "depth?symbol=ETHUSDC")).msg, /reference_url failed: status 400/);
+    assert.ok(venue.requests.every(({ headers }) => !("x-mbx-apikey" in headers)));
+  });
+
+  await context.test("a snapshot and the stream's changes give the venue's book", async () => {
+    const socket = await openSocket(gateway, "/ws/btcusdc@depth@100ms");
+    const snapshot = await readPublic(gateway, "depth?symbol=BTCUSDC");
+    const bids = new Map(snapshot.bids);
+    let updateId = snapshot.lastUpdateId;
+    // The second id is from a server that lags.
+    for (const [lastUpdateId, levels] of [
+      [
+        200,
+        [
+          ["99991.0", "1"],
+          ["99980.0", "7"],
+        ],
+      ],
+      [150, [["99970.0", "1"]]],
+    ]) {
+      Object.assign(venue.book, { lastUpdateId, bids: levels });
+      const event = await waitForMessage(socket, "the change", ({ u }) => u > updateId);
+      assert.equal(event.pu, updateId);
+      for (const [price, quantity] of event.b) Number(quantity) ? bids.set(price, quantity) : bids.delete(price);
+      assert.deepEqual(bids, new Map(levels));
+      updateId = event.u;
+    }
+    socket.close();
+  });
+
+  await context.test("a failed or malformed reply of the venue gives an error, not the last book", async () => {
+    const waitForError = (pattern) =>
+      waitUntil(`${pattern}`, async () => pattern.test((await readPublic(gateway, "depth?symbol=BTCUSDC")).msg));
+    venue.book.asks = [["-1", "1"]];
+    await waitForError(/needs lastUpdateId, bids and asks/);
+    venue.status = 429;
+    await waitForError(/status 429/);
+  });
+
+  await context.test("a new gateway has the candles and the ticker from before its start", async () => {
+    for (const priceTicks of [1_010_000, 990_000, 1_002_000]) {
+      await devnet.setPrice(0, priceTicks);
+      await waitUntil("the observer has the price", async () => {
+        const { candles } = await fetchJson(`${observer.http_url}/v1/explorer/candles?market=0&interval_ms=60000`);
+        return candles.at(-1)?.close_ticks === priceTicks;
+      });
+    }
+    const lateGateway = await devnet.startGateway(2);
+    const candles = await readPublic(lateGateway, "klines?symbol=BTCUSDC&interval=1m&startTime=0");
+    assert.equal(Math.max(...candles.map((candle) => candle[2])), 101_000);
+    assert.equal(Math.min(...candles.map((candle) => candle[3])), 99_000);
+    const { openPrice, highPrice, lowPrice, lastPrice, priceChangePercent, volume } = await readPublic(
+      lateGateway,
+      "ticker/24hr?symbol=BTCUSDC",
+    );
+    assert.deepEqual(
+      [openPrice, highPrice, lowPrice, lastPrice, priceChangePercent, volume].map(Number),
+      [100_000, 101_000, 99_000, 100_200, 0.2, 0],
+    );
+    assert.equal((await readPublic(lateGateway, "ticker/price"))[0].price, "100200.0");
+    const socket = await openSocket(lateGateway, "/ws/btcusdc@ticker");
+    assert.equal((await waitForMessage(socket, "a ticker", Boolean)).c, "100200.0");
+    socket.close();
+  });
+
+  await context.test("the observer refuses an interval that it does not have", async () => {
+    for (const intervalMs of [0, 1_000, 61 * 60_000]) {
+      const response = await fetch(`${observer.http_url}/v1/explorer/candles?market=0&interval_ms=${intervalMs}`);
+      assert.match(await response.text(), /interval_ms must be/);
+    }
+  });
+
+  await context.test("without the observer, the gateway serves its own samples and reports what it lacks", async () => {
+    await stopProcess(observer);
+    assert.equal((await readPublic(gateway, "klines?symbol=BTCUSDC&interval=1m")).at(-1)[4], "100200.0");
+    assert.match((await readPublic(gateway, "klines?symbol=BTCUSDC&interval=1m&startTime=1")).msg, /has no candles/);
+  });
+});
