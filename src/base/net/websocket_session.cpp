@@ -2,7 +2,7 @@
 #include <boost/beast/websocket/stream.hpp>
 #include <deque>
 
-#include "net/http_worker.hpp"
+#include "net/gathering_socket.hpp"
 
 namespace tuvalo::net {
 namespace {
@@ -39,7 +39,7 @@ class WebSocketSession : public std::enable_shared_from_this<WebSocketSession> {
 
   void abort() {
     is_closing_ = true;
-    beast::close_socket(stream_.next_layer());
+    beast::close_socket(beast::get_lowest_layer(stream_));
   }
 
  private:
@@ -69,6 +69,7 @@ class WebSocketSession : public std::enable_shared_from_this<WebSocketSession> {
   }
 
   void write_next() {
+    stream_.next_layer().set_more_writes(queue_.size() > 1);
     if (queue_.empty()) {
       if (is_closing_) stream_.async_close(websocket::close_code::normal, [self = shared_from_this()](ErrorCode) {});
       return;
@@ -82,7 +83,7 @@ class WebSocketSession : public std::enable_shared_from_this<WebSocketSession> {
     });
   }
 
-  websocket::stream<HttpStream::socket_type, /*deflateSupported=*/false> stream_;
+  websocket::stream<GatheringSocket, /*deflateSupported=*/false> stream_;
   const HttpServerOptions& options_;
   std::shared_ptr<HttpMailbox> mailbox_;
   std::unique_ptr<ConnectionTable::Slot> server_slot_;
@@ -100,8 +101,16 @@ class WebSocketHandle final : public WebSocket {
       : session_(std::move(session)), mailbox_(std::move(mailbox)) {}
 
   void send(std::string message) override {
-    mailbox_->post([weak_session = session_, message = std::move(message)]() mutable {
-      if (const auto session = weak_session.lock()) session->queue_message(std::move(message));
+    const std::lock_guard lock(outbox_->mutex);
+    outbox_->messages.push_back(std::move(message));
+    if (outbox_->messages.size() > 1) return;
+    mailbox_->post([weak_session = session_, outbox = outbox_] {
+      std::unique_lock outbox_lock(outbox->mutex);
+      std::vector<std::string> messages = std::exchange(outbox->messages, {});
+      outbox_lock.unlock();
+      const auto session = weak_session.lock();
+      if (!session) return;
+      for (std::string& queued : messages) session->queue_message(std::move(queued));
     });
   }
 
@@ -118,6 +127,13 @@ class WebSocketHandle final : public WebSocket {
   }
 
  private:
+  // One task of the server thread takes all the messages that are waiting by then.
+  struct Outbox {
+    std::mutex mutex;
+    std::vector<std::string> messages;
+  };
+
+  std::shared_ptr<Outbox> outbox_ = std::make_shared<Outbox>();
   std::weak_ptr<WebSocketSession> session_;
   std::shared_ptr<HttpMailbox> mailbox_;
 };

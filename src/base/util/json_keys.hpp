@@ -1,7 +1,9 @@
 // Detects a repeated key in JSON text, of which Boost.JSON silently keeps the last value.
 #pragma once
 
+#include <algorithm>
 #include <string_view>
+#include <utility>
 
 namespace tuvalo {
 
@@ -20,6 +22,7 @@ size_t count_json_keys(const Value& value) {
 // `value` was parsed from `text`, in which each colon outside a string therefore follows one key.
 template <class Value>
 bool has_repeated_json_key(std::string_view text, const Value& value) {
+  if (std::cmp_equal(std::ranges::count(text, ':'), count_json_keys(value))) return false;
   size_t key_count = 0;
   bool is_in_string = false;
   for (size_t index = 0; index < text.size(); index += text[index] == '\\' ? 2 : 1) {

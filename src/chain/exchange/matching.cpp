@@ -11,7 +11,6 @@
 namespace tuvalo::exchange {
 namespace {
 
-
 struct Trade {
   FillOutcome maker;
   FillOutcome taker;

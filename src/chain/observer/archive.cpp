@@ -268,7 +268,8 @@ StorageResult<bool> Archive::extend_indexes() {
 }
 
 StorageResult<> Archive::probe_files() {
-  if (!(index_->has_all_files() && address_index_->has_all_files() && candle_index_->has_all_files()) && !has_lost_index_files_.exchange(true))
+  if (!(index_->has_all_files() && address_index_->has_all_files() && candle_index_->has_all_files()) &&
+      !has_lost_index_files_.exchange(true))
     spdlog::error("the index has lost a file: stop the observer, and delete the directory \"index\" to rebuild it");
   const Progress progress = get_progress();
   bool is_history_intact = history_file_.is_at_path();

@@ -61,8 +61,8 @@ class Archive {
   [[nodiscard]] StorageResult<> put_bodies(const protocol::FullBlock& block);
   // Makes every appended height durable, and prunes bodies.
   [[nodiscard]] StorageResult<> sync();
-  // Indexes the addresses and prices of some stored heights, and the market changes of some that an earlier release stored.
-  // Returns whether more remain. One thread calls it, which need not be the writer.
+  // Indexes the addresses and prices of some stored heights, and the market changes of some that an earlier release
+  // stored. Returns whether more remain. One thread calls it, which need not be the writer.
   [[nodiscard]] StorageResult<bool> extend_indexes();
 
   // Checks the indexes' files and the next files of results. The thread that calls rebuild_history() calls it.

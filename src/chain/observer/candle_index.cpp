@@ -28,7 +28,8 @@ template <class T>
 StorageResult<T> decode_value(std::string_view value) {
   Result<T> decoded = decode<T>(to_bytes(value));
   if (decoded) return std::move(*decoded);
-  return make_storage_error(storage::ErrorKind::damaged, "the index of candles is damaged: {}", decoded.error().message);
+  return make_storage_error(storage::ErrorKind::damaged, "the index of candles is damaged: {}",
+                            decoded.error().message);
 }
 
 }  // namespace
@@ -38,9 +39,10 @@ uint64_t CandleQuery::get_part_count() const { return interval_ms / choose_store
 void CandleIndex::StoredCandle::merge(const StoredCandle& other) {
   const protocol::Price open = other.open_height < open_height ? other.candle.open : candle.open;
   const protocol::Price close = other.close_height > close_height ? other.candle.close : candle.close;
-  *this = {{candle.time_ms, open, std::max(candle.high, other.candle.high), std::min(candle.low, other.candle.low), close},
-           std::min(open_height, other.open_height),
-           std::max(close_height, other.close_height)};
+  *this = {
+      {candle.time_ms, open, std::max(candle.high, other.candle.high), std::min(candle.low, other.candle.low), close},
+      std::min(open_height, other.open_height),
+      std::max(close_height, other.close_height)};
 }
 
 StorageResult<std::unique_ptr<CandleIndex>> CandleIndex::open(const storage::Path& directory) {

@@ -121,6 +121,8 @@ class AccountService final : private AccountListener {
   void acknowledge_outage();
 
   void enqueue(QueuedRequest request);
+  // If not, enqueue() would start a request that is ready at once.
+  bool has_queued_requests() const { return is_closed_ || !requests_.is_empty(); }
   // Lists an order that waits in the queue. Follow it with submit() or fail_queued_order().
   LocalOrderId add_queued_order(const protocol::PlaceOrder& order, const std::string& name);
   void fail_queued_order(LocalOrderId id);

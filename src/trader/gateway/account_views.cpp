@@ -41,7 +41,7 @@ json::object describe_balance_change(const BalanceChange& change, const Markets&
                         {"pa", format_size(position.size, market)},
                         {"ep", format_average_price(position.entry_notional, position.size, market)},
                         {"cr", unknown_amount},
- {"mt", get_name(mode)},
+                        {"mt", get_name(mode)},
                         {"ps", "BOTH"}};
     if (position.size == Size()) {
       fields["up"] = format_money(Money());

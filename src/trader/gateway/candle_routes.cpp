@@ -74,8 +74,8 @@ ApiResult<> read_candles(PublicServices& services, std::vector<CandleRequest> re
   services.query_runner.post([&services, requests = std::move(requests), describe = std::move(describe), reply,
                               now_ms = services.chain.get_time_ms()]() mutable {
     for (CandleRequest& request : requests) {
-      request.keep_leading_candles(
-          services.market_data.get_history().list_candles(request.market, request.interval_ms, request.page.start_time_ms));
+      request.keep_leading_candles(services.market_data.get_history().list_candles(request.market, request.interval_ms,
+                                                                                   request.page.start_time_ms));
     }
     Upstream* observer = services.upstreams.observer;
     if (observer == nullptr) return reply(describe(requests));
@@ -93,7 +93,8 @@ ApiResult<> check_candles(std::span<const Candle> candles, const Page& page, uin
   const auto make_gap_error = [](uint64_t start_time_ms, uint64_t end_time_ms) {
     return make_api_error(ErrorCode::outcome_unknown,
                           "The gateway has no candles from time {} to {}: it records them only while it runs and the "
-                          "price is fed, and no observer at observer_url has answered for the whole chain. Use a later startTime, or none for the newest candles that it has.",
+                          "price is fed, and no observer at observer_url has answered for the whole chain. Use a later "
+                          "startTime, or none for the newest candles that it has.",
                           start_time_ms, end_time_ms);
   };
   uint64_t next_time_ms = page.start_time_ms;
@@ -113,10 +114,11 @@ ApiResult<> list_candles(PublicServices& services, const Parameters& parameters,
   const Market& market = *TUVALO_TRY(markets->require_symbol(parameters, parameters.find("pair") ? "pair" : "symbol"));
   const uint64_t interval_ms = TUVALO_TRY(parameters.get_text("interval").and_then(parse_interval_ms));
   const Page page = TUVALO_TRY(Page::parse(*markets, parameters, 500));
-  const auto describe = [=, now_ms = services.chain.get_time_ms()](
-                            const std::vector<CandleRequest>& requests) -> ApiResult<json::value> {
+  const auto describe =
+      [=, now_ms = services.chain.get_time_ms()](const std::vector<CandleRequest>& requests) -> ApiResult<json::value> {
     const std::vector<Candle>& candles = requests.front().candles;
-    const auto selected = page.select<Candle>(candles.begin(), candles.end(), [](const Candle& candle) { return &candle; });
+    const auto selected =
+        page.select<Candle>(candles.begin(), candles.end(), [](const Candle& candle) { return &candle; });
     if (page.has_start && !requests.front().is_complete) TUVALO_TRY(check_candles(selected, page, interval_ms, now_ms));
     json::array rows;
     for (const Candle& candle : selected) rows.emplace_back(describe_candle(candle, interval_ms, market));

@@ -34,10 +34,11 @@ void bind_config(launch::TomlSchema& schema, Config& config) {
   schema.bind("reference_url", config.reference_url);
   if (config.reference_url) {
     schema.bind("reference_poll_interval_ms", config.reference_poll_interval, 50ms);
-    schema.bind_tables("reference_symbols", config.reference_symbols, [](launch::TomlSchema& table, ReferenceSymbol& entry) {
-      table.require("symbol", entry.symbol);
-      table.require("reference_symbol", entry.reference_symbol);
-    });
+    schema.bind_tables("reference_symbols", config.reference_symbols,
+                       [](launch::TomlSchema& table, ReferenceSymbol& entry) {
+                         table.require("symbol", entry.symbol);
+                         table.require("reference_symbol", entry.reference_symbol);
+                       });
   }
   if (!config.accounts_directory) return;
   schema.bind("max_account_action_rate", config.max_account_action_rate, 200, 1'000'000);

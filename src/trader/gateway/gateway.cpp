@@ -301,7 +301,7 @@ class Gateway {
       compaction_loop_,
       sync_loops_,
       create_loops(runtime_, "statement", get_thread_count(statement_thread_count), net::Priority::normal),
- create_upstreams()};
+      create_upstreams()};
   AccountRegistry registry_;
   AccountHost host_{config_, shared_, registry_, [this] {
                       auto connection =

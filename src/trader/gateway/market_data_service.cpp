@@ -108,7 +108,8 @@ std::optional<json::object> MarketDataService::describe_event(const MarketTopic&
   if (market.status.is_mark_stale || market.status.oracle_price.value == 0) return std::nullopt;
   if (topic.kind == MarketTopic::Kind::mark_price) return describe_mark_price_event(market, now_ms);
   if (topic.kind == MarketTopic::Kind::ticker)
-    return describe_ticker_event(history_.list_candles(market.id, ticker_interval_ms, now_ms - api::day_ms), market, now_ms);
+    return describe_ticker_event(history_.list_candles(market.id, ticker_interval_ms, now_ms - api::day_ms), market,
+                                 now_ms);
   const uint64_t interval_ms = *parse_interval_ms(topic.interval);
   const std::vector<Candle> candles = history_.list_candles(market.id, interval_ms, now_ms - 2 * interval_ms);
   if (candles.empty()) return std::nullopt;

@@ -134,20 +134,19 @@ Route make_status_route() {
 }
 
 ApiResult<json::value> refuse_private_data(const ChainConnection& /*chain*/) {
-  return make_api_error(
-      ErrorCode::unsupported,
-      "The book is private: there is no trade tape or open interest. See premiumIndex and klines.");
+  return make_api_error(ErrorCode::unsupported,
+                        "The book is private: there is no trade tape or open interest. See premiumIndex and klines.");
 }
 
 // `answer` runs on the venue's runner.
 Route make_venue_route(ApiResult<json::value> (*answer)(ReferenceVenue&, const Markets&, const Parameters&)) {
-  return make_public_route([answer](PublicServices& services, const Parameters& parameters,
-                                    const Reply& reply) -> ApiResult<> {
-    ReferenceVenue* venue = services.upstreams.reference_venue;
-    if (venue == nullptr) return make_missing_venue_error();
-    const MarketsPtr markets = TUVALO_TRY(get_read_markets(services.chain));
-    return venue->get_upstream().post_task([=] { reply(answer(*venue, *markets, parameters)); });
-  });
+  return make_public_route(
+      [answer](PublicServices& services, const Parameters& parameters, const Reply& reply) -> ApiResult<> {
+        ReferenceVenue* venue = services.upstreams.reference_venue;
+        if (venue == nullptr) return make_missing_venue_error();
+        const MarketsPtr markets = TUVALO_TRY(get_read_markets(services.chain));
+        return venue->get_upstream().post_task([=] { reply(answer(*venue, *markets, parameters)); });
+      });
 }
 
 ApiResult<json::value> get_depth(ReferenceVenue& venue, const Markets& markets, const Parameters& parameters) {

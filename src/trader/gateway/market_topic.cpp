@@ -10,7 +10,8 @@ std::optional<size_t> parse_depth_channel(std::string_view channel) {
   for (const std::string_view rate : {"@0ms", "@100ms", "@250ms", "@500ms"}) {
     if (channel.ends_with(rate)) channel.remove_suffix(rate.size());
   }
-  constexpr std::pair<std::string_view, size_t> channels[] = {{"@depth", 0}, {"@depth5", 5}, {"@depth10", 10}, {"@depth20", 20}};
+  constexpr std::pair<std::string_view, size_t> channels[] = {
+      {"@depth", 0}, {"@depth5", 5}, {"@depth10", 10}, {"@depth20", 20}};
   for (const auto& [name, level_count] : channels) {
     if (channel == name) return level_count;
   }
@@ -33,7 +34,8 @@ ApiResult<MarketTopic> parse_market_topic(std::string_view name) {
     if (channel == "@bookTicker") return MarketTopic{Kind::book_ticker, symbol};
     // Hummingbot drops its connection, and the mark prices with it, if this subscription fails.
     if (channel == "@aggTrade") return MarketTopic{Kind::trade, symbol};
-    if (const auto level_count = parse_depth_channel(channel)) return MarketTopic{Kind::depth, symbol, 1, {}, *level_count};
+    if (const auto level_count = parse_depth_channel(channel))
+      return MarketTopic{Kind::depth, symbol, 1, {}, *level_count};
     if (const bool is_mark = channel.starts_with("@markPriceKline_"); is_mark || channel.starts_with("@kline_")) {
       const std::string interval(channel.substr(channel.find('_') + 1));
       TUVALO_TRY(parse_interval_ms(interval));

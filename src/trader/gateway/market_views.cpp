@@ -40,7 +40,8 @@ json::object describe_market(const Market& market) {
   const std::string lot = format_size(Size(1), market);
   const std::string tick = format_price(Price(1), market);
   const std::string max_size = format_size(Size(limit_listed_count(exchange::max_size, parameters.lot)), market);
-  const std::string max_price = format_price(Price(limit_listed_count(get_max_price(market).value, parameters.tick)), market);
+  const std::string max_price =
+      format_price(Price(limit_listed_count(get_max_price(market).value, parameters.tick)), market);
   json::array filters;
   filters.push_back({{"filterType", "PRICE_FILTER"}, {"tickSize", tick}, {"minPrice", tick}, {"maxPrice", max_price}});
   for (const char* type : {"LOT_SIZE", "MARKET_LOT_SIZE"}) {
@@ -62,10 +63,10 @@ json::object describe_market(const Market& market) {
           {"marketState", get_name(market.status.state)},
           {"isMarkStale", market.status.is_mark_stale},
           {"underlyingType", "COIN"},
- {"underlyingSubType", json::array()},
- {"settlePlan", 0},
- {"triggerProtect", "0"},
- {"liquidationFee", exchange::format_multiple(exchange::liquidation_fee_ppm, {1, 6})},
+          {"underlyingSubType", json::array()},
+          {"settlePlan", 0},
+          {"triggerProtect", "0"},
+          {"liquidationFee", exchange::format_multiple(exchange::liquidation_fee_ppm, {1, 6})},
           {"maintMarginPercent", exchange::format_multiple(parameters.tiers.front().maintenance_margin_bps, {1, 2})},
           {"requiredMarginPercent", exchange::format_multiple(parameters.tiers.front().initial_margin_bps, {1, 2})},
           {"marketTakeBound", format_bps(std::min<int64_t>(PlaceOrder().max_slippage_bps, parameters.price_band_bps))},
@@ -208,7 +209,8 @@ json::object describe_day_ticker(const std::vector<Candle>& candles, const Marke
   const uint64_t time_ms = market.status.oracle_time_ms;
   Candle day{time_ms, price, price, price, price};
   for (auto candle = candles.rbegin(); candle != candles.rend(); ++candle) day = join_candles(*candle, day);
-  const double change_percent = 100.0 * static_cast<double>((price - day.open).value) / static_cast<double>(day.open.value);
+  const double change_percent =
+      100.0 * static_cast<double>((price - day.open).value) / static_cast<double>(day.open.value);
   return {{"symbol", market.parameters.name},
           {"priceChange", format_price(price - day.open, market)},
           {"priceChangePercent", fmt::format("{:.3f}", change_percent)},
@@ -228,11 +230,22 @@ json::object describe_day_ticker(const std::vector<Candle>& candles, const Marke
 }
 
 json::object describe_ticker_event(const std::vector<Candle>& candles, const Market& market, uint64_t now_ms) {
-  constexpr std::pair<const char*, const char*> names[] = {
-      {"s", "symbol"},    {"p", "priceChange"}, {"P", "priceChangePercent"}, {"w", "weightedAvgPrice"},
-      {"c", "lastPrice"}, {"Q", "lastQty"},     {"o", "openPrice"},          {"h", "highPrice"},
-      {"l", "lowPrice"},  {"v", "volume"},      {"q", "quoteVolume"},        {"O", "openTime"},
-      {"C", "closeTime"}, {"F", "firstId"},     {"L", "lastId"},             {"n", "count"}};
+  constexpr std::pair<const char*, const char*> names[] = {{"s", "symbol"},
+                                                           {"p", "priceChange"},
+                                                           {"P", "priceChangePercent"},
+                                                           {"w", "weightedAvgPrice"},
+                                                           {"c", "lastPrice"},
+                                                           {"Q", "lastQty"},
+                                                           {"o", "openPrice"},
+                                                           {"h", "highPrice"},
+                                                           {"l", "lowPrice"},
+                                                           {"v", "volume"},
+                                                           {"q", "quoteVolume"},
+                                                           {"O", "openTime"},
+                                                           {"C", "closeTime"},
+                                                           {"F", "firstId"},
+                                                           {"L", "lastId"},
+                                                           {"n", "count"}};
   const json::object ticker = describe_day_ticker(candles, market);
   json::object event{{"e", "24hrTicker"}, {"E", now_ms}};
   for (const auto& [short_name, name] : names) event[short_name] = ticker.at(name);

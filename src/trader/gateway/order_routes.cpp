@@ -201,6 +201,8 @@ ApiResult<> place_order(AccountService& account, const Parameters& parameters, D
   if (describe == describe_algo_order && request.order.trigger == protocol::TriggerType::none) {
     return make_api_error(ErrorCode::invalid_order_type, "An algo order needs a stop or take-profit type.");
   }
+  if (!account.has_queued_requests() && account.is_ready_for(request.order, request.is_name_generated))
+    return submit_order(account, request, std::nullopt, describe, reply);
   enqueue_order(account, request, describe, reply);
   return {};
 }

@@ -170,9 +170,9 @@ json::object describe_trade_event(const OrderChange& change, const Market& marke
                  {"t", trade.id},
                  {"m", trade.fill.type == FillType::maker},
                  {"b", unknown_amount},
- {"a", unknown_amount},
- {"si", 0},
- {"ss", 0},
+                 {"a", unknown_amount},
+                 {"si", 0},
+                 {"ss", 0},
                  {"rp", format_money(trade.fill.realized_pnl)}});
   clear_unknown_terms(fields, order, {"o", "ot", "f", "sp", "R", "cp"});
   return fields;

@@ -9,13 +9,6 @@ namespace tuvalo::gateway {
 
 constexpr size_t max_parameter_count = 64;
 
-bool is_equal_ignoring_case(std::string_view left, std::string_view right) {
-  const auto to_lower = [](char character) {
-    return character >= 'A' && character <= 'Z' ? character + 32 : character;
-  };
-  return std::ranges::equal(left, right, {}, to_lower, to_lower);
-}
-
 SocketRequest parse_socket_request(std::string_view message) {
   json::error_code error;
   json::value value = json::parse(message, error);

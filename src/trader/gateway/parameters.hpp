@@ -8,7 +8,12 @@ namespace tuvalo::gateway {
 template <class T>
 using Choices = std::initializer_list<std::pair<std::string_view, T>>;
 
-bool is_equal_ignoring_case(std::string_view left, std::string_view right);
+inline bool is_equal_ignoring_case(std::string_view left, std::string_view right) {
+  const auto to_lower = [](char character) {
+    return character >= 'A' && character <= 'Z' ? character + 32 : character;
+  };
+  return left.size() == right.size() && (left == right || std::ranges::equal(left, right, {}, to_lower, to_lower));
+}
 
 // `text` is the value of the parameter `name`.
 template <class T, class IsEqual>

@@ -65,7 +65,10 @@ tl::unexpected<ApiError> make_missing_venue_error() {
 }
 
 ReferenceVenue::ReferenceVenue(const Config& config, TaskRunner& runner, const Clock& clock, StreamHub& streams)
-    : config_(config), clock_(clock), streams_(streams), upstream_("reference_url", *config.reference_url, runner, clock) {}
+    : config_(config),
+      clock_(clock),
+      streams_(streams),
+      upstream_("reference_url", *config.reference_url, runner, clock) {}
 
 void ReferenceVenue::set_markets(MarketsPtr markets) {
   std::ignore = upstream_.post_task([this, markets = std::move(markets)] {
@@ -110,7 +113,8 @@ void ReferenceVenue::publish_book(const Market& market, const Book& previous, co
   for (const std::string& name : streams_.list_market_topics()) {
     const MarketTopic topic = *parse_market_topic(name);
     if (!topic.needs_book() || !is_equal_ignoring_case(topic.symbol, market.parameters.name)) continue;
-    json::object event{{"E", clock_.get_wall_time_ms()}, {"T", book.time_ms}, {"s", market.parameters.name}, {"u", book.update_id}};
+    json::object event{
+        {"E", clock_.get_wall_time_ms()}, {"T", book.time_ms}, {"s", market.parameters.name}, {"u", book.update_id}};
     if (topic.kind == MarketTopic::Kind::depth) {
       const auto describe = [&](const Levels& previous_levels, const Levels& levels) {
         return topic.level_count > 0 ? describe_levels(levels, topic.level_count)

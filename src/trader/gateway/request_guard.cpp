@@ -1,6 +1,7 @@
 #include "gateway/request_guard.hpp"
 
-#include <openssl/hmac.h>
+#include <openssl/core_names.h>
+#include <openssl/evp.h>
 
 #include "crypto/secret.hpp"
 #include "util/assert.hpp"
@@ -22,10 +23,35 @@ std::optional<std::string_view> remove_signature(std::string_view& fields) {
   return last.substr(prefix.size());
 }
 
+using MacContext = std::unique_ptr<EVP_MAC_CTX, decltype(&EVP_MAC_CTX_free)>;
+
+MacContext create_hmac_context() {
+  const std::unique_ptr<EVP_MAC, decltype(&EVP_MAC_free)> mac(EVP_MAC_fetch(nullptr, "HMAC", nullptr), EVP_MAC_free);
+  MacContext context(EVP_MAC_CTX_new(mac.get()), EVP_MAC_CTX_free);
+  std::string digest_name = "SHA256";
+  const OSSL_PARAM parameters[] = {OSSL_PARAM_construct_utf8_string(OSSL_MAC_PARAM_DIGEST, digest_name.data(), 0),
+                                   OSSL_PARAM_construct_end()};
+  TUVALO_ASSERT(context && EVP_MAC_CTX_set_params(context.get(), parameters) == 1);
+  return context;
+}
+
+// OpenSSL's HMAC() looks up its algorithms on each call, which takes longer than hashing a request.
+crypto::Hash compute_hmac(std::string_view secret, std::string_view payload) {
+  thread_local const MacContext context = create_hmac_context();
+  crypto::Hash digest{};
+  size_t digest_size = 0;
+  // A null key would select the previous one.
+  const ByteView key = to_bytes(secret.empty() ? "" : secret);
+  TUVALO_ASSERT(EVP_MAC_init(context.get(), key.data(), key.size(), nullptr) == 1 &&
+                EVP_MAC_update(context.get(), to_bytes(payload).data(), payload.size()) == 1 &&
+                EVP_MAC_final(context.get(), digest.data(), &digest_size, digest.size()) == 1);
+  return digest;
+}
+
 ApiResult<> check_payload(std::string_view payload, std::string_view signature, const Credentials& credentials) {
-  const std::string expected = compute_signature(credentials.api_secret, payload);
-  const Result<Bytes> received = parse_hex(signature);
-  if (received && crypto::is_equal_in_constant_time(to_bytes(to_hex(*received)), to_bytes(expected))) return {};
+  const auto received = parse_fixed_hex<sizeof(crypto::Hash)>(signature);
+  if (received && crypto::is_equal_in_constant_time(*received, compute_hmac(credentials.api_secret, payload)))
+    return {};
   return make_api_error(ErrorCode::signature, "Signature for this request is not valid.");
 }
 
@@ -50,10 +76,7 @@ ApiResult<> check_host_and_origin(const net::HttpRequest& request) {
 }
 
 std::string compute_signature(std::string_view secret, std::string_view payload) {
-  crypto::Hash digest{};
-  TUVALO_ASSERT(HMAC(EVP_sha256(), secret.data(), static_cast<int>(secret.size()), to_bytes(payload).data(),
-                     payload.size(), digest.data(), nullptr) != nullptr);
-  return to_hex(digest);
+  return to_hex(compute_hmac(secret, payload));
 }
 
 ApiResult<> check_signature(const net::HttpRequest& request, const Credentials& credentials) {

@@ -36,7 +36,11 @@ ServedAccount::ServedAccount(const SharedServices& shared, const Config& config,
       service({shared.loop, shared.platform, select_runner(shared.sync_runners, index), shared.compaction_runner,
                stream, statement, std::move(on_ready), std::move(on_failure)},
               make_settings(config)),
-      services{{shared.connection, lane.query_runner, shared.market_data, shared.upstreams}, service, stream, statement, identity} {}
+      services{{shared.connection, lane.query_runner, shared.market_data, shared.upstreams},
+               service,
+               stream,
+               statement,
+               identity} {}
 
 void AccountRegistry::add(ServedAccount& account) {
   const crypto::Hash key = hash_api_key(account.credentials.api_key);

@@ -144,7 +144,7 @@ ApiResult<> StreamHub::subscribe(const ConnectionPtr& connection, const std::vec
   if (added.size() > max_topic_count) return make_limit_error();
   for (const std::string& topic : topics) {
     if (is_market_topic(topic) && TUVALO_TRY(parse_market_topic(topic)).needs_book() && !has_reference_venue_)
- return make_missing_venue_error();
+      return make_missing_venue_error();
   }
   const std::lock_guard lock(mutex_);
   size_t new_market_topic_count = 0;

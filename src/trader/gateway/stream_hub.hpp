@@ -26,7 +26,7 @@ std::optional<StreamRequest> parse_stream_request(const net::HttpRequest& reques
 class StreamHub {
  public:
   explicit StreamHub(size_t max_socket_count, bool has_reference_venue = false)
- : socket_table_(max_socket_count, SIZE_MAX), has_reference_venue_(has_reference_venue) {}
+      : socket_table_(max_socket_count, SIZE_MAX), has_reference_venue_(has_reference_venue) {}
 
   // The connection counts toward the limits of `owner`, or else of the first listen key that it subscribes to.
   [[nodiscard]] ApiResult<> accept(const StreamRequest& request, net::HttpResponder& responder,

@@ -268,6 +268,40 @@ BENCHMARK(send_with_gateway)
     ->Iterations(1)
     ->Unit(benchmark::kMillisecond);
 
+// A burst as batchOrders of 200, each on its own connection. Argument: orders.
+void send_with_gateway_batches(benchmark::State& state) {
+  constexpr int64_t batch_size = 200;
+  const auto start = SteadyClock::now() + 500ms;
+  std::vector<double> preconfirmed_ms(state.range(0) / batch_size);
+  std::vector<std::string> replies(preconfirmed_ms.size());
+  const auto send_batch = [&](size_t index) {
+    json::array orders;
+    while (orders.size() < batch_size) {
+      json::object& order = orders.emplace_back(json::object()).get_object();
+      for (const auto& [name, value] : require(net::parse_query(make_signed_order()))) order[name] = value;
+      for (const char* name : {"apiKey", "timestamp", "signature"}) order.erase(name);
+    }
+    std::string body = fmt::format("batchOrders={}&timestamp={}", net::encode_url_component(json::serialize(orders)),
+                                   std::chrono::system_clock::now().time_since_epoch() / 1ms);
+    body += "&signature=" + compute_signature(get_credentials().api_secret, body);
+    net::HttpClient client("http://" + to_string(get_gateway_config().listen), {.timeout = 30s});
+    require(client.get("/fapi/v1/ping"));
+    std::this_thread::sleep_until(start);
+    replies[index] =
+        require(client.post("/fapi/v1/batchOrders", body, {{"X-MBX-APIKEY", get_credentials().api_key}})).body;
+    preconfirmed_ms[index] = Milliseconds(SteadyClock::now() - start).count();
+  };
+  for ([[maybe_unused]] auto iteration : state) {
+    std::vector<std::jthread> connections;
+    connections.reserve(replies.size());
+    for (size_t index = 0; index < replies.size(); ++index) connections.emplace_back(send_batch, index);
+  }
+  const auto has_error = [](const std::string& reply) { return reply.find("\"code\"") != std::string::npos; };
+  state.counters["failed_batches"] = static_cast<double>(std::ranges::count_if(replies, has_error));
+  report_percentiles(state, "preconfirmed", preconfirmed_ms);
+}
+BENCHMARK(send_with_gateway_batches)->ArgName("orders")->Arg(10'000)->Iterations(1)->Unit(benchmark::kMillisecond);
+
 // Sends orders at a fixed rate over one connection to the WebSocket API, and reads the replies, on one thread.
 class WebSocketSender {
  public:
@@ -279,6 +313,8 @@ class WebSocketSender {
     socket_.next_layer().connect({boost::asio::ip::make_address(address.host), address.port});
     socket_.next_layer().set_option(boost::asio::ip::tcp::no_delay(true));
     socket_.handshake(to_string(address), websocket_api_path);
+    // Signing a burst on this thread would take longer than the gateway needs for it.
+    while (rate_ == 0 && requests_.size() < samples_.size()) add_request();
     schedule_order(0);
     read_replies(samples_.size());
     context_.run();
@@ -289,17 +325,24 @@ class WebSocketSender {
 
   void schedule_order(int64_t index) {
     if (index == std::ssize(samples_)) return;
+    if (index == std::ssize(requests_)) add_request();
+    if (rate_ == 0 && index > 0) return send_order(index);
+    timer_.expires_at(get_due_time(start_, index, rate_));
+    timer_.async_wait([this, index](SocketError) { send_order(index); });
+  }
+
+  void add_request() {
     json::object parameters;
     for (const auto& [name, value] : require(net::parse_query(make_signed_order()))) parameters[name] = value;
-    request_ =
-        json::serialize(json::object{{"id", index}, {"method", "order.place"}, {"params", std::move(parameters)}});
-    timer_.expires_at(get_due_time(start_, index, rate_));
-    timer_.async_wait([this, index](SocketError) {
-      samples_[index].send_time = SteadyClock::now();
-      socket_.async_write(boost::asio::buffer(request_), [this, index](SocketError error, size_t) {
-        if (error) throw boost::system::system_error(error);
-        schedule_order(index + 1);
-      });
+    requests_.push_back(json::serialize(
+        json::object{{"id", requests_.size()}, {"method", "order.place"}, {"params", std::move(parameters)}}));
+  }
+
+  void send_order(int64_t index) {
+    samples_[index].send_time = SteadyClock::now();
+    socket_.async_write(boost::asio::buffer(requests_[index]), [this, index](SocketError error, size_t) {
+      if (error) throw boost::system::system_error(error);
+      schedule_order(index + 1);
     });
   }
 
@@ -324,7 +367,7 @@ class WebSocketSender {
   boost::beast::websocket::stream<boost::asio::ip::tcp::socket, /*deflateSupported=*/false> socket_{context_};
   boost::asio::steady_timer timer_{context_};
   boost::beast::flat_buffer buffer_;
-  std::string request_;
+  std::vector<std::string> requests_;
 };
 
 void measure_websocket(benchmark::State& state, SteadyClock::time_point start) {
