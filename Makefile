@@ -3,7 +3,7 @@ JOBS ?= $(shell nproc)
 CONFIGURE = cmake -S . -G Ninja --log-level=WARNING
 export PATH := $(CURDIR)/build/node/node_modules/.bin:$(PATH)
 
-.PHONY: build package package-typescript install typescript contracts demo build-tests test test-sanitize test-thread fuzz simulate lint format clean
+.PHONY: build package package-typescript install typescript contracts web demo build-tests test test-sanitize test-thread fuzz simulate lint format clean
 
 build:
 	@scripts/install-packages build
@@ -26,6 +26,10 @@ contracts: build/contracts/TuvaloBridge.hex
 build/contracts/TuvaloBridge.hex: node_modules/.package-lock.json $(wildcard contracts/*)
 	@node contracts/build.js build/contracts
 
+# The trading page, for any static host and for `tuvalo devnet up --page`.
+web: typescript
+	@node web/build.js build/web
+
 package: build
 	@scripts/install-packages package
 	@scripts/package build/release build/package
@@ -41,7 +45,7 @@ install: build
 build/tools/promtool:
 	@scripts/install-promtool
 
-build-tests: typescript contracts build/tools/promtool
+build-tests: web contracts build/tools/promtool
 	@scripts/install-packages build test package
 	@$(CONFIGURE) -B build/release -DTUVALO_TESTS=ON
 	@cmake --build build/release -j $(JOBS)

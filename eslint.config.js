@@ -7,9 +7,9 @@ export default defineConfig(
   globalIgnores(["build/", "sdk/typescript/dist/"]),
   js.configs.recommended,
   { rules: { eqeqeq: "error", "prefer-const": "error" } },
-  { ignores: ["web/**"], languageOptions: { globals: globals.node } },
+  { ignores: ["web/*/**"], languageOptions: { globals: globals.node } },
   // Browser tests pass functions to the page, so they use the globals of both environments.
-  { files: ["web/**", "tests/web/**"], languageOptions: { globals: globals.browser } },
+  { files: ["web/*/**", "tests/web/**"], languageOptions: { globals: globals.browser } },
   {
     files: ["**/*.ts"],
     extends: [typescript.configs.strictTypeChecked],

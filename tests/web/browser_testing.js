@@ -23,19 +23,23 @@ afterEach(async () => {
 
 after(() => browser?.close());
 
+export const createContext = (options = {}) =>
+  browser.newContext({ viewport: { width: 1280, height: 720 }, ...options });
+
 /** The test fails if the page throws, opens a dialog, breaks its security policy or calls another origin. */
 export async function openPage(url, options = {}) {
-  return openTab(await browser.newContext({ viewport: { width: 1440, height: 900 }, ...options }), url);
+  return openTab(await createContext({ viewport: { width: 1440, height: 900 }, ...options }), url);
 }
 
-/** As `openPage`, in a `context` whose storage the tabs share. */
-export async function openTab(context, url) {
+/** As `openPage`, in a `context` whose storage the tabs share. The page may also call `otherUrls`. */
+export async function openTab(context, url, otherUrls = []) {
+  const origins = [url, ...otherUrls].map((allowed) => new URL(allowed).origin);
   const page = await context.newPage();
-  page.setDefaultTimeout(120_000);
+  page.setDefaultTimeout(Number(process.env.DEBUG_TIMEOUT ?? 120_000));
   page.on("pageerror", (error) => pageProblems.push(error.message));
   page.on("dialog", (dialog) => pageProblems.push(`dialog: ${dialog.message()}`));
   page.on("console", (message) => /Security Policy|Trusted/.test(message.text()) && pageProblems.push(message.text()));
-  page.on("request", (request) => request.url().startsWith(new URL(url).origin) || pageProblems.push(request.url()));
+  page.on("request", (request) => origins.includes(new URL(request.url()).origin) || pageProblems.push(request.url()));
   await page.goto(url);
   return page;
 }
@@ -48,29 +52,28 @@ export async function waitForRow(page, id, ...texts) {
     const cells = rows.slice(1).find((row) => expectedTexts.every((text) => row.includes(text)));
     return cells && Object.fromEntries(cells.map((text, index) => [rows[0][index], text]));
   };
-  return waitUntil(`#${id} has a row with ${texts}`, () => page.evaluate(findRow, [id, texts]));
-}
-
-export const waitForText = (page, id, text) => page.locator(`#${id}`, { hasText: text }).waitFor();
-
-export async function submitOrder(page, { side = "Buy", type = "LIMIT", ...fields }) {
-  await waitForText(page, "market-name", "BTCUSDC");
-  await page.locator("#submit-order:enabled").waitFor();
-  await page.getByRole("radio", { name: side }).check();
-  await page.selectOption("#order-type", type);
-  for (const [id, value] of Object.entries(fields)) await page.fill(`#${id}`, value);
-  await page.click("#submit-order");
-}
-
-/** Sends an order that reaches the gateway, and whose reply is lost. Its queries fail until the ticket has said so. */
-export async function loseOrderReply(page, fields) {
-  let isLosing = true;
-  await page.route("**/fapi/v1/order?*", async (route) => {
-    if (!isLosing) return route.fallback();
-    if (route.request().method() === "POST") await route.fetch();
-    return route.abort();
+  return waitUntil(
+    `#${id} has a row with ${texts}`,
+    () => page.evaluate(findRow, [id, texts]),
+    Number(process.env.DEBUG_TIMEOUT ?? 120_000),
+  ).catch(async (e) => {
+    console.log("DEBUG", await page.innerText("body"));
+    throw e;
   });
-  await submitOrder(page, fields);
-  await waitForText(page, "ticket-message", "The outcome is unknown");
-  isLosing = false;
 }
+
+export const waitForText = (page, id, text) =>
+  page
+    .locator(`#${id}`, { hasText: text })
+    .waitFor()
+    .catch(async (e) => {
+      console.log(
+        "DEBUG",
+        id,
+        await page.textContent("#" + id),
+        "|",
+        await page.textContent("#banner"),
+        await page.textContent("#stale-notice"),
+      );
+      throw e;
+    });

@@ -1,21 +1,15 @@
-// Both pages in headless Chromium, against a devnet with gateways.
+// Both pages in headless Chromium, against a devnet.
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { writeFile } from "node:fs/promises";
-import { dirname, join } from "node:path";
+import { join } from "node:path";
 import { after, before, test } from "node:test";
 
-import { GatewayDevnet } from "../gateway/gateway_devnet.js";
-import {
-  runProgram,
-  runTuvalo,
-  runTuvaloToExit,
-  sourceDirectory,
-  tuvaloProgram,
-  waitUntil,
-} from "../harness/devnet.js";
-import { loseOrderReply, openPage, submitOrder, waitForRow, waitForText } from "./browser_testing.js";
+import { runTuvalo, runTuvaloToExit, sourceDirectory, waitUntil } from "../harness/devnet.js";
+import { readStatement } from "../harness/observations.js";
+import { openPage, waitForRow, waitForText } from "./browser_testing.js";
+import { PageDevnet, submitOrder } from "./trading_page_testing.js";
 
 const markup = "<img src=x onerror=alert(1)><b>bold</b>";
 const listedMarket = `name = "SOLUSDC"
@@ -26,56 +20,44 @@ lot_decimals = 1
 tick_lot_value_micro_usd = 1000
 `;
 let cluster;
-let gateway;
-let counterparty;
 let observerUrl;
 
 before(async () => {
-  cluster = await GatewayDevnet.start("--epoch-blocks", 100, "--set-chain", "parameters.governance_delay_blocks=5");
-  process.env.XDG_STATE_HOME = cluster.devnet.scratchDirectory;
-  [gateway, counterparty] = await Promise.all([0, 1].map((index) => cluster.startGateway(index)));
-  observerUrl = (await cluster.devnet.readNodes()).observers[0].http_url;
+  cluster = await PageDevnet.start("--epoch-blocks", 100, "--set-chain", "parameters.governance_delay_blocks=5");
+  ({ observerUrl } = cluster);
+  await cluster.runTerminal(3, "order cancel-all");
 });
 
 after(() => cluster?.stop());
 
-function placeCounterpartyOrder(side) {
-  const terms = { symbol: "BTCUSDC", side, type: "LIMIT", price: "100000", quantity: "0.02" };
-  return counterparty.call("POST", "/fapi/v1/order", { ...terms, newOrderRespType: "RESULT" });
-}
+const placeCounterpartyOrder = (side) => cluster.runTerminal(1, `order place ${side} 0.02 BTCUSDC --price 100000`);
+const clickButton = (page, name) => page.getByRole("button", { name, exact: true }).click();
 
 async function searchExplorer(explorer, text) {
   await explorer.fill("#search-text", text);
   await explorer.press("#search-text", "Enter");
 }
 
-function placeRestingOrder(id) {
-  const terms = { symbol: "BTCUSDC", side: "BUY", type: "LIMIT", price: "97000", quantity: "0.001" };
-  return gateway.call("POST", "/fapi/v1/order", { ...terms, newClientOrderId: id, newOrderRespType: "RESULT" });
-}
-
 test("an order fills, appears in the statement, and is only ciphertext in the explorer", async () => {
-  const page = await openPage(gateway.page_url);
-  await submitOrder(page, { price: "100000", size: "0.02", "client-order-id": "first" });
-  assert.equal(page.url(), `${gateway.url}/?market=BTCUSDC`);
-  const order = await waitForRow(page, "activity", "first", "Open");
-  assert.match(order.Saved, /^[\d.]+ m?s$/);
-  await placeCounterpartyOrder("SELL");
-  await waitForRow(page, "activity", "first", "Filled");
-  await waitForRow(page, "positions", "BTCUSDC", "Long 0.020", "100,000.0");
-  await page.locator("#chart path.line").waitFor({ state: "attached" });
+  const page = await cluster.openTrader(0);
+  await submitOrder(page, { price: "100000", size: "0.02" });
+  await waitForRow(page, "activity", "Open", "100,000.0");
+  await page.locator("#activity [title*='saved in']").waitFor();
+  await placeCounterpartyOrder("sell");
+  await waitForRow(page, "activity", "Filled", "100,000.00", "0.30");
+  await waitForRow(page, "positions", "BTCUSDC", "Long 0.020", "100,000.00");
+  await page.locator("#chart .candle").first().waitFor({ state: "attached" });
 
   await page.getByRole("radio", { name: "Statement" }).check();
   const entry = await waitForRow(page, "activity", "Maker fill", "BTCUSDC", "Buy", "100,000.0", "0.020");
-  const [trade] = await gateway.call("GET", "/fapi/v1/userTrades");
-  assert.deepEqual(
-    [entry["Stealth address"], entry.Amount, entry.Balance],
-    [trade.stealthAddress, "-0.30", "9,999.70"],
-  );
+  const stealthAddress = (await readStatement(cluster.devnet, cluster.nodes.observers[0], 0)).entries.at(
+    -1,
+  ).stealth_address;
+  assert.deepEqual([entry["Stealth address"], entry.Amount, entry.Balance], [stealthAddress, "-0.30", "9,999.70"]);
 
-  await submitOrder(page, { side: "Sell", type: "STOP_MARKET", "trigger-price": "95000", size: "0.02" });
+  await submitOrder(page, { side: "Sell", type: "market stop", "trigger-price": "95000", size: "0.02" });
   await waitForText(page, "open-label", "(1)");
-  await placeCounterpartyOrder("BUY");
+  await placeCounterpartyOrder("buy");
   await page.getByRole("button", { name: "Close…" }).click();
   await page.getByRole("button", { name: "Sell 0.020 BTC" }).click();
   await waitForRow(page, "activity", "Taker fill", "Sell", "0.020");
@@ -86,13 +68,15 @@ test("an order fills, appears in the statement, and is only ciphertext in the ex
   const explorer = await openPage(observerUrl);
   await searchExplorer(explorer, "ab".repeat(32));
   await waitForText(explorer, "block", "has this stealth address");
-  await searchExplorer(explorer, ` 0x${trade.stealthAddress.toUpperCase()} `);
-  assert.equal(await explorer.textContent("#block mark"), trade.stealthAddress);
+  await searchExplorer(explorer, ` 0x${stealthAddress.toUpperCase()} `);
+  assert.equal(await explorer.textContent("#block mark"), stealthAddress);
   await waitForText(explorer, "block-title", new RegExp(`^Block ${entry.Block}$`));
   await waitForText(explorer, "block", /outputs: 1 to 32 of \d+/);
   assert.equal(await explorer.locator(".addresses .hash").count(), 32);
-  await searchExplorer(explorer, order.Block);
-  await waitForText(explorer, "block-title", new RegExp(`^Block ${order.Block}$`));
+  await searchExplorer(explorer, "1");
+  await waitForText(explorer, "block-title", /^Block 1$/);
+  await searchExplorer(explorer, entry.Block);
+  await waitForText(explorer, "block-title", new RegExp(`^Block ${entry.Block}$`));
   assert.match(await explorer.textContent(".envelope"), /^[0-9a-f]{768}$/);
   await waitForRow(explorer, "prices", "BTCUSDC", "100,000.0");
   await cluster.setPrice(1, 40_123);
@@ -100,88 +84,70 @@ test("an order fills, appears in the statement, and is only ciphertext in the ex
   await waitForRow(explorer, "validators", "validator-003", "25.0%");
 });
 
-test("resting and stop orders can be cancelled, and refusals name their cause", async () => {
-  const page = await openPage(gateway.page_url);
-  await submitOrder(page, { price: "99000.05", size: "0.01" });
-  await waitForText(page, "ticket-message", /price.*tick/);
-  await submitOrder(page, { price: "99000", size: "50" });
-  await waitForText(page, "ticket-message", /^Refused\. .*margin/i);
-  await waitForRow(page, "activity", "Rejected: insufficient margin");
-  await submitOrder(page, { price: "150000", size: "0.01" });
-  await waitForText(page, "ticket-message", /^Refused\. .*at most 10[.0]*% above/);
+test("resting and stop orders can be cancelled, and refusals name their cause in a trader's words", async () => {
+  const page = await cluster.openTrader(0);
+  for (const [price, size, cause] of [
+    ["99000.05", "0.01", "The price must be a multiple of 0.1."],
+    ["99,000", "0.01", "Enter the price as a number"],
+    ["99000", "50", "Refused You do not have enough free margin."],
+    ["150000", "0.01", "A buy can be at most 10% above the market price"],
+    ["9000", "0.001", "An order must be worth at least 10.00 USD."],
+  ]) {
+    await submitOrder(page, { price, size });
+    await waitForText(page, "ticket-message", cause);
+  }
+  await waitForRow(page, "activity", "Refused", "You do not have enough free margin.");
 
   await page.getByRole("radio", { name: "Open orders" }).check();
   await submitOrder(page, { price: "99000", size: "0.01" });
-  await waitForRow(page, "activity", "Limit", "99,000.0");
-  await submitOrder(page, { side: "Sell", type: "STOP_MARKET", "trigger-price": "95000", size: "0.01" });
-  await waitForRow(page, "activity", "Stop market", "95,000.0");
+  await waitForText(page, "open-label", "(1)");
+  await submitOrder(page, { side: "Sell", type: "market stop", "trigger-price": "95000", size: "0.01" });
+  await waitForText(page, "open-label", "(2)");
   for (const remainingCount of [1, 0]) {
     await page.getByRole("button", { name: "Cancel" }).first().click();
     await waitForText(page, "open-label", `(${remainingCount})`);
   }
-  await page.fill("#leverage", "5");
-  await page.getByRole("button", { name: "Set" }).click();
-  await page.getByPlaceholder("Now 5×").waitFor();
 });
 
-test("after a lost reply, the ticket says that the outcome is unknown, and a second click does not execute twice", async () => {
-  const page = await openPage(counterparty.page_url);
-  await loseOrderReply(page, { price: "98000", size: "0.01" });
-  await page.click("#submit-order", { force: true });
-  await waitForText(page, "ticket-message", "had arrived");
-  assert.equal((await counterparty.call("GET", "/fapi/v1/openOrders")).length, 1);
+test("an isolated position takes more margin, which moves its liquidation price", async () => {
+  await cluster.runTerminal(1, "order place sell 0.1 BTCUSDC --price 100000");
+  const page = await cluster.openTrader(2);
+  await clickButton(page, "Cross 20×");
+  const submitField = async (id, value, button, message) => {
+    await page.fill(`#${id}`, value);
+    await clickButton(page, button);
+    await waitForText(page, "margin-message", message);
+  };
+  await submitField("leverage", "2.5", "Set leverage", "whole number from 1 to 20");
+  await submitField("leverage", "10", "Set leverage", "took effect");
+  await clickButton(page, "Switch to isolated");
+  await waitForText(page, "margin-summary", "Isolated 10×");
+  await clickButton(page, "Done");
+  await submitOrder(page, { type: "market", size: "0.1" });
+  await waitForRow(page, "positions", "Isolated 10×, 1,000.00", "92,307.6");
 
-  await page.getByRole("button", { name: "Dismiss" }).click();
-  await loseOrderReply(page, { price: "97000", size: "0.01" });
-  await page.check("#additional-order");
-  await submitOrder(page, { price: "96000", size: "0.01" });
-  await waitForRow(page, "activity", "96,000.0", "Open");
+  await clickButton(page, "Isolated 10×, 1,000.00");
+  await submitField("margin-amount", "500", "Add margin", "Adding 500.00 USD of margin in BTCUSDC took effect");
+  await waitForRow(page, "positions", "Isolated 10×, 1,500.00", "87,179.4");
+  await submitField("margin-amount", "600", "Remove margin", "Refused. You do not have enough free margin.");
+  await clickButton(page, "Switch to cross");
+  await waitForText(page, "margin-message", "Close your position and cancel your orders");
 });
 
 test("a double click on Cancel, fast or slow, cancels one order", async () => {
-  for (const id of ["kept", "clicked"]) await placeRestingOrder(id);
-  const page = await openPage(gateway.page_url);
+  for (const price of [97_000, 97_100]) await cluster.runTerminal(0, `order place buy 0.001 BTCUSDC --price ${price}`);
+  const page = await cluster.openTrader(0);
   await page.getByRole("radio", { name: "Open orders" }).check();
-  await page.locator("tr", { hasText: "clicked" }).getByRole("button").click();
+  await waitForText(page, "open-label", "(2)");
+  await page.locator("#activity tbody tr").first().getByRole("button").click();
   await waitForText(page, "open-label", "(1)");
   for (const clickCount of [2, 1]) {
     await page.mouse.down({ clickCount });
     await page.mouse.up({ clickCount });
   }
-  await submitOrder(page, { price: "97000", size: "0.001", "client-order-id": "later" });
-  await waitForRow(page, "activity", "later");
-  const openOrders = await gateway.call("GET", "/fapi/v1/openOrders");
-  assert.deepEqual(openOrders.map((order) => order.clientOrderId).sort(), ["kept", "later"]);
-});
-
-test("the page's commands deposit and withdraw, and the statement shows both although they cancel out", async () => {
-  const page = await openPage(JSON.parse(await cluster.devnet.runCommand("gateway")).page_url);
-  await page.getByRole("radio", { name: "Statement" }).check();
-  await waitForRow(page, "activity", "Deposit", "+10,000.00");
-  await page.getByRole("radio", { name: "Recent orders" }).check();
-  const accountId = await page.textContent("#account-identity .hash");
-  for (const trader of [0, 1, 2, 3]) assert.notEqual((await cluster.runTerminal(trader, "balance")).account, accountId);
-
-  await page.getByRole("button", { name: "Deposit or withdraw" }).click();
-  await page.fill("#withdrawal-amount", "1000");
-  const runShownCommand = async (id) => {
-    const command = (await page.textContent(id)).replace("DIRECTORY", cluster.devnet.directory);
-    return runProgram("/bin/sh", ["-c", command], { env: { ...process.env, PATH: dirname(tuvaloProgram) } });
-  };
-  await runShownCommand("#deposit-command");
-  await page.fill("#withdrawal-destination", "0x'; exit 0 #");
-  await assert.rejects(runShownCommand("#withdrawal-command"), { code: 2 });
-  await page.fill("#withdrawal-destination", `0x${"ab".repeat(20)}`);
-  await runShownCommand("#withdrawal-command");
-  await page.getByRole("button", { name: "Done" }).click();
-
-  await waitForText(page, "account", "Balance10,000.00");
-  await page.getByRole("radio", { name: "Statement" }).check();
-  await waitForRow(page, "activity", "Deposit", "+1,000.00");
-  await waitForRow(page, "activity", "Withdrawal", "-1,000.00");
-  await waitForText(page, "activity-note", /up to block [\d,]+\..*could have withheld/);
-  await page.getByRole("button", { name: "Prove complete" }).click();
-  await waitForText(page, "activity-note", "Proven complete");
+  await submitOrder(page, { price: "97200", size: "0.001" });
+  await waitForText(page, "ticket-message", /^Open/);
+  assert.equal((await cluster.listOpenOrders(0)).length, 2);
 });
 
 test("a market listed after the genesis has its name, units and state everywhere", async (context) => {
@@ -195,7 +161,7 @@ test("a market listed after the genesis has its name, units and state everywhere
   await cluster.setPrice(2, 20_000);
   await waitForRow(explorer, "prices", "SOLUSDC", "Trading", "200.00");
 
-  const page = await openPage(gateway.page_url);
+  const page = await cluster.openTrader(0);
   await page.getByRole("button", { name: "SOLUSDC" }).click();
   await page.reload();
   await waitForText(page, "market-name", "SOLUSDC");
@@ -235,83 +201,49 @@ test("a market listed after the genesis has its name, units and state everywhere
   assert.match((await readCsv("--to", "2020-01-01")).output, /^height,.*,funding_usd\n$/);
 });
 
-test("the trading page needs the gateway's credentials", async () => {
-  const page = await openPage(gateway.url);
-  await page.fill("#api-key", gateway.api_key);
-  await page.fill("#api-secret", counterparty.api_secret);
-  await page.click("#login button");
-  await waitForText(page, "login-message", "Signature");
-  await page.fill("#api-secret", gateway.api_secret);
-  await page.click("#login button");
-  await waitForText(page, "account", "Equity");
-});
-
-test("the trading page takes no order until a long outage is acknowledged", async () => {
-  const page = await openPage(gateway.page_url);
-  // gateway_restart.test.js covers the outage that sets this field.
-  let isAcknowledged = false;
-  const { body: status } = await gateway.send("GET", "/tuvalo/v1/status");
-  await page.route("**/tuvalo/v1/status", (route) =>
-    route.fulfill({ json: { ...status, state: "live", needs_outage_acknowledgement: !isAcknowledged } }),
-  );
-  await waitForText(page, "outage-notice", "cannot tell whether its last orders executed");
-  await waitForText(page, "market-name", "BTCUSDC");
-  assert.ok(await page.isDisabled("#submit-order"));
-
-  const reply = page.waitForResponse("**/tuvalo/v1/acknowledgeOutage?*");
-  await page.getByRole("button", { name: "Resume trading" }).click();
-  isAcknowledged = (await reply).ok();
-  await page.locator("#outage-notice").waitFor({ state: "hidden" });
-  await page.locator("#submit-order:enabled").waitFor();
-});
-
-test("markup in a validator name or a client order id stays text", async () => {
+test("markup in a validator name or a relay's refusal stays text", async () => {
   const keyDirectory = join(cluster.devnet.directory, "validator-2/keys");
   await runTuvalo("stake", "update", "--url", cluster.validators[0].http_url, "--keys", keyDirectory, "--name", markup);
   const explorer = await openPage(observerUrl);
   await waitForRow(explorer, "validators", markup);
   await waitForRow(explorer, "blocks", markup);
 
-  const page = await openPage(gateway.page_url);
-  await submitOrder(page, { price: "99000", size: "0.01", "client-order-id": markup });
-  await waitForText(page, "ticket-message", "A client order id has at most");
-  // The page must not rely on that refusal.
-  await submitOrder(page, { "client-order-id": "renamed" });
-  await waitForRow(page, "activity", "renamed", "Open");
-  const json = (await gateway.call("GET", "/tuvalo/v1/orders")).map((order) => ({ ...order, clientOrderId: markup }));
-  await page.route("**/tuvalo/v1/orders?*", (route) => route.fulfill({ json }));
-  await waitForRow(page, "activity", markup);
-  for (const shown of [explorer, page]) assert.equal(await shown.locator("main img, main b").count(), 0);
+  const context = await cluster.createContext();
+  await context.routeWebSocket(/./, (socket) => socket.close({ reason: markup }));
+  const page = await cluster.openTrader(0, context);
+  await waitForText(page, "banner", markup);
+  for (const shown of [explorer, page]) assert.equal(await shown.locator("main img, #banner img, b").count(), 0);
 });
 
 test("both pages show a halt, and its end", async () => {
-  const pages = [await openPage(gateway.page_url), await openPage(observerUrl)];
-  for (const page of pages) await waitForText(page, "chain-state", "Live");
-  await placeRestingOrder("halted");
-  await pages[0].getByRole("radio", { name: "Open orders" }).check();
-  await waitForRow(pages[0], "activity", "halted");
+  const pages = [await cluster.openTrader(0), await openPage(observerUrl)];
+  await pages[0].locator("#submit-order:enabled").waitFor();
+  await waitForText(pages[1], "chain-state", "Live");
   cluster.signalValidators("SIGSTOP", 2);
   try {
-    // The gateway's reply to a cancel that it sent just before the halt, and that is never included.
-    const timeoutReply = { status: 503, json: { code: -1007, msg: "Timeout." } };
-    await pages[0].route("**/fapi/v1/order?*", (route) => route.fulfill(timeoutReply), { times: 1 });
-    await pages[0].locator("tr", { hasText: "halted" }).getByRole("button").click();
-    await waitForText(pages[0], "action-notices", "order halted has no outcome yet");
     await waitForRow(pages[1], "validators", "validator-000", "No reply");
     await waitForRow(pages[1], "validators", "validator-003", "Stalled");
     for (const page of pages) {
-      await waitForText(page, "banner", /Chain halted.*since block [\d,]+, \d+ s ago/);
-      assert.match(await page.title(), /^Chain halted/);
+      await waitForText(page, "banner", /(Chain halted|No new blocks).*since block [\d,]+, \d+ s ago/);
+      assert.match(await page.title(), /^(Chain halted|No new blocks)/);
     }
-    assert.ok(await pages[0].isDisabled("#submit-order"));
+    await pages[0].locator("#submit-order:disabled").waitFor();
   } finally {
     cluster.signalValidators("SIGCONT", 2);
   }
   for (const page of pages) await page.locator("#banner").waitFor({ state: "hidden" });
-  await waitForText(pages[0], "action-notices", "order halted did not take effect. The order is still open.");
-  await pages[0].click("#action-notices [data-action=cancel]");
-  await pages[0].locator("#action-notices").waitFor({ state: "hidden" });
 
-  process.kill(gateway.pid);
-  await waitForText(pages[0], "banner", "The gateway does not answer");
+  process.kill(cluster.nodes.relay.pid);
+  await waitForText(pages[0], "banner", "lost its connections");
+  await cluster.startValidators();
+  await pages[0].locator("#submit-order:enabled").waitFor();
+});
+
+test("W22: orders that the page has not read are not shown as none", async () => {
+  const context = await cluster.createContext();
+  await context.addInitScript(() => Object.defineProperty(document, "hidden", { value: true }));
+  const page = await cluster.openTrader(0, context);
+  await page.getByRole("radio", { name: "Open orders" }).check();
+  await waitForText(page, "activity", "has not been read yet");
+  await waitForText(page, "open-label", "(?)");
 });

@@ -3,11 +3,7 @@ import { createElement, createSpan, getElement, setContent } from "./dom.js";
 import { formatDecimal, formatDuration } from "./format.js";
 import { fetchJson, ReplyError } from "./polling.js";
 
-/**
- * @typedef {{state: string, finalized_height: number, age_ms: number, epoch?: number,
- *   is_age_estimated?: boolean, needs_outage_acknowledgement?: boolean,
- *   has_missing_orders?: boolean}} ChainStatus
- */
+/** @typedef {{state: string, finalized_height: number, age_ms: number, epoch?: number, is_age_estimated?: boolean}} ChainStatus */
 
 const pollIntervalMs = 400;
 const pageTitle = document.title;
@@ -26,13 +22,6 @@ function describeStatus(status, serverName) {
     ];
   }
   if (status.state === "live") return ["good", "Live", ""];
-  if (status.state === "unauthorized") {
-    return [
-      "bad",
-      "Key not authorized",
-      `The ${serverName}'s key is revoked or expired. Everything below is out of date.`,
-    ];
-  }
   const age = `${status.is_age_estimated ? "an estimated " : ""}${formatDuration(status.age_ms)}`;
   const lastBlock = `block ${formatDecimal(status.finalized_height)}, ${age} ago`;
   if (status.state !== "stalled") return ["warning", "Catching up", `The ${serverName} is at ${lastBlock}.`];
@@ -43,21 +32,25 @@ function describeStatus(status, serverName) {
 }
 
 /**
- * Calls `onStatus` after each request, with nothing if it failed.
- * @type {(target: string, serverName: string, onStatus: (status?: ChainStatus) => void,
- *   getHeaders?: () => Record<string, string>) => Promise<void>}
+ * Shows the banner unless `explanation` is empty.
+ * @type {(severity: string, label: string, explanation: string) => void}
  */
-export async function watchChainStatus(target, serverName, onStatus, getHeaders = () => ({})) {
-  /** @type {ChainStatus | ReplyError | undefined} */
-  const status = await fetchJson(target, { headers: getHeaders() }, 2000).catch((error) =>
-    error instanceof ReplyError ? error : undefined,
-  );
-  setTimeout(watchChainStatus, pollIntervalMs, target, serverName, onStatus, getHeaders);
-  const [severity, label, explanation] = describeStatus(status, serverName);
+export function showChainState(severity, label, explanation) {
   document.title = explanation ? `${label} · ${pageTitle}` : pageTitle;
   document.body.dataset.severity = severity;
   setContent("chain-state", createSpan(`badge ${severity}`, label));
   getElement("banner").hidden = !explanation;
   setContent("banner", createElement("strong", { role: "alert" }, label), explanation);
+}
+
+/**
+ * Calls `onStatus` after each request, with nothing if it failed.
+ * @type {(target: string, serverName: string, onStatus: (status?: ChainStatus) => void) => Promise<void>}
+ */
+export async function watchChainStatus(target, serverName, onStatus) {
+  /** @type {ChainStatus | ReplyError | undefined} */
+  const status = await fetchJson(target, {}, 2000).catch((error) => (error instanceof ReplyError ? error : undefined));
+  setTimeout(watchChainStatus, pollIntervalMs, target, serverName, onStatus);
+  showChainState(...describeStatus(status, serverName));
   onStatus(status instanceof ReplyError ? undefined : status);
 }

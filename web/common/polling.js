@@ -4,10 +4,9 @@ import { getErrorMessage } from "./format.js";
 
 /** The server answered with an error. Any other error of a request means that its outcome is unknown. */
 export class ReplyError extends Error {
-  /** @param {{error?: string, msg?: string, code?: number}} body A node's error has `error`, a gateway's the others. */
+  /** @param {{error?: string}} body */
   constructor(body) {
-    super(body.error ?? body.msg);
-    this.code = body.code;
+    super(body.error);
   }
 }
 

@@ -1,5 +1,5 @@
 // The package's functions, each behind the check of its arguments. Code inside the package calls the unchecked ones.
-import * as platform from "#platform";
+import * as platform from "#transport";
 
 import * as accountIds from "./account-id.js";
 import {

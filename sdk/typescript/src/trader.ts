@@ -1,5 +1,6 @@
 // The SDK's interface for one account. Everything that it reports is verified from the chain id.
-import { EventEmitter, openDefaultTransport, sleep } from "#platform";
+import { EventEmitter, sleep } from "#platform";
+import { openDefaultTransport } from "#transport";
 
 import { AccountClient } from "./account-client.js";
 import {

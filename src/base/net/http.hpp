@@ -94,6 +94,7 @@ struct HttpServerOptions {
   // For reading one request, waiting for it included, and for writing one response.
   Duration transfer_timeout = 60s;
   Duration reply_timeout = 30s;
+  HttpFields common_response_headers{};
   // If set, it runs on a server thread before a request's body is read. A response that it returns ends the connection.
   std::function<std::optional<HttpResponse>(const HttpFields& headers)> refuse_body;
   // Builds the responses that the server itself gives (400, 413, 431, 504). The default is the cause as plain text.

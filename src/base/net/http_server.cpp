@@ -93,6 +93,7 @@ class HttpSession : public std::enable_shared_from_this<HttpSession> {
     response_.version(parser_->get().version());
     response_.set(http::field::content_type, remove_line_breaks(response.content_type));
     response_.set("X-Content-Type-Options", "nosniff");
+    for (const auto& [name, value] : connection_.options.common_response_headers) response_.set(name, value);
     for (const auto& [name, value] : response.headers) response_.set(name, remove_line_breaks(value));
     response_.keep_alive(parser_->is_done() && parser_->get().keep_alive());
     response_.content_length(response.body.size());

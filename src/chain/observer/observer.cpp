@@ -135,6 +135,8 @@ Result<std::unique_ptr<Observer>> Observer::start(ObserverConfig config, net::Ru
   net::HttpServerOptions options{self.config_.listen};
   options.max_connection_count = limits.http_count;
   options.max_body_bytes = 64 << 10;
+  // All of it is public, and a trading page on any host may read it.
+  options.common_response_headers = {{"Access-Control-Allow-Origin", "*"}};
   options.make_error_response = std::bind_front(&api::PublicApi::make_error_response, &*self.public_api_);
   self.server_ = TUVALO_TRY(net::start_http_server(options, std::bind_front(&Observer::handle_request, &self)));
   self.loop_.post([&self] { self.poll_upstream(); });

@@ -1,8 +1,7 @@
 tuvalo_add_library(pages PUBLIC tuvalo_net)
 
 set(web_directory ${PROJECT_SOURCE_DIR}/web)
-file(GLOB web_files CONFIGURE_DEPENDS ${web_directory}/*/*.html ${web_directory}/*/*.css ${web_directory}/*/*.js
-     ${web_directory}/*/*.svg)
+file(GLOB web_files CONFIGURE_DEPENDS ${web_directory}/explorer/* ${web_directory}/common/*)
 add_custom_command(
   OUTPUT embedded_files.cpp
   COMMAND ${CMAKE_COMMAND} -D root=${web_directory} -D "files=${web_files}" -D output=embedded_files.cpp -P

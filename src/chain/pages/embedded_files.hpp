@@ -1,4 +1,4 @@
-// The files of web/, which the build compiles into the program. Private to this library.
+// The files of web/explorer and web/common, which the build compiles into the program. Private to this library.
 #pragma once
 
 #include <span>

@@ -5,6 +5,7 @@
 #include "devnet/control.hpp"
 #include "devnet/funding.hpp"
 #include "devnet/trader_gateway.hpp"
+#include "devnet/trading_page.hpp"
 #include "exchange/decimal.hpp"
 #include "wallet/key_file.hpp"
 
@@ -35,14 +36,18 @@ void add_creating_command(Command& group, std::string name, std::string descript
   command.add_option("--dir", options.directory, "The directory to create; it must be empty or absent").require();
   add_create_options(command, options);
   auto& has_bridge = command.create_state<bool>();
+  auto& has_page = command.create_state<bool>();
   auto& bridge = command.create_state<devnet::BridgeOptions>();
   if (starts_nodes) {
     command.add_option("--bridge", has_bridge, "Also run an EVM node, the bridge contract and a bridge per validator");
+    command.add_option("--page", has_page, "As --bridge, and also serve the trading page, with a relay and quotes");
     command.add_option("--dispute-seconds", bridge.dispute_s, "With --bridge, from a checkpoint to its first payment");
     command.add_option("--handover-seconds", bridge.handover_s, "With --bridge, from a handover until its set governs");
   }
   command.run = [&, starts_nodes]() -> Result<> {
-    devnet::StartOptions start_options;
+    devnet::StartOptions start_options{.has_page = has_page};
+    if (has_page) TUVALO_TRY(devnet::check_page_files());
+    has_bridge = has_bridge || has_page;
     if (has_bridge) {
       if (options.host_list_path) return make_error("--bridge needs all nodes on this host; leave out --hosts");
       TUVALO_TRY(devnet::check_bridge_options(bridge));
@@ -56,6 +61,7 @@ void add_creating_command(Command& group, std::string name, std::string descript
       std::cout << node.get_name() << ' ' << (node.http_url.empty() ? node.host : node.http_url) << '\n';
     }
     if (has_bridge) std::cout << TUVALO_TRY(devnet::format_bridges(devnet));
+    std::cout << TUVALO_TRY(devnet::format_page(devnet));
     return {};
   };
 }
@@ -186,6 +192,7 @@ void add_devnet_commands(Command& root) {
   add_trader_key_command(group);
   add_trader_gateway_command(group);
   add_restore_prices_command(group);
+  set_devnet_action(group.add_command("serve-page", ""), devnet::serve_page);  // `devnet up --page` runs it.
 }
 
 }  // namespace tuvalo::cli

@@ -1,17 +1,14 @@
-#include <unistd.h>
-
 #include <iostream>
 
 #include "cli/commands.hpp"
 #include "gateway/gateway.hpp"
-#include "pages/pages.hpp"
 
 namespace tuvalo::cli {
 namespace {
 
 Result<> serve_gateway(const gateway::Config& config) {
-  gateway::Options options{.find_page = pages::find_trading_file};
-  options.on_ready = [&](const net::Address& address, const gateway::Credentials* credentials) {
+  gateway::Options options;
+  options.on_ready = [&](const net::Address& /*address*/, const gateway::Credentials* credentials) {
     if (credentials == nullptr) {
       std::cout << "each account's API key and secret are in "
                 << (config.data_directory / "accounts/NAME/credentials.toml").string() << '\n'
@@ -19,9 +16,6 @@ Result<> serve_gateway(const gateway::Config& config) {
       return;
     }
     std::cout << "the API key and secret are in " << (config.data_directory / "credentials.toml").string() << '\n';
-    // The address holds the secret, so it stays out of log files.
-    if (isatty(STDOUT_FILENO) != 0)
-      std::cout << "trading page: " << gateway::make_page_url(address, *credentials) << '\n';
     std::cout.flush();
   };
   return gateway::run_gateway(config, options);

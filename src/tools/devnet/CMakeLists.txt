@@ -1,1 +1,1 @@
-tuvalo_add_library(devnet PUBLIC tuvalo_launch tuvalo_trace PRIVATE tuvalo_bridge tuvalo_client tuvalo_gateway tuvalo_wallet tuvalo_node tuvalo_observer Boost::json)
+tuvalo_add_library(devnet PUBLIC tuvalo_launch tuvalo_trace PRIVATE tuvalo_bridge tuvalo_client tuvalo_gateway tuvalo_wallet tuvalo_node tuvalo_observer tuvalo_pages Boost::json)

@@ -173,13 +173,6 @@ Result<> check_connected(const std::string& url, size_t bridge_count) {
   return make_error("its status is {}", body);
 }
 
-Result<json::object> describe_process(const Path& directory, size_t port) {
-  const std::optional<ProcessId> process = TUVALO_TRY(find_recorded_process(directory));
-  return json::object{{"pid", process ? json::value(process->pid) : json::value()},
-                      {"url", format_url(port)},
-                      {"log_file", (directory / "log").string()}};
-}
-
 }  // namespace
 
 Result<> check_bridge_options(const BridgeOptions& options) {
@@ -248,10 +241,8 @@ Result<> start_bridges(const Devnet& devnet, std::optional<uint32_t> validator_i
   if (!validator_index) TUVALO_TRY(start_evm(devnet, TUVALO_TRY(read_deployment(devnet)).port));
   for (const Node& validator : devnet.get_nodes(Role::validator)) {
     const Path directory = get_bridge_directory(devnet, validator.index);
-    if (validator_index.value_or(validator.index) != validator.index || TUVALO_TRY(find_recorded_process(directory)))
-      continue;
-    TUVALO_TRY(record_process(directory, TUVALO_TRY(start_process({"bridge", "--config", directory / "config.toml"},
-                                                                  directory / "log", Lifetime::detached))));
+    if (validator_index.value_or(validator.index) == validator.index)
+      TUVALO_TRY(start_recorded_process(directory, {"bridge", "--config", directory / "config.toml"}));
   }
   return {};
 }
@@ -261,18 +252,13 @@ Result<> stop_bridges(const Devnet& devnet, std::optional<uint32_t> validator_in
                                                 : get_evm_directory(devnet)};
   for (size_t index = 0; !validator_index && index < devnet.genesis.validators.size(); ++index)
     directories.push_back(get_bridge_directory(devnet, index));
-  std::vector<ProcessId> processes;
-  for (const Path& directory : directories) {
-    if (const std::optional<ProcessId> process = TUVALO_TRY(find_recorded_process(directory)))
-      processes.push_back(*process);
-  }
-  return stop_processes(processes);
+  return stop_recorded_processes(directories);
 }
 
 Result<> list_bridges(const Devnet& devnet, json::object& listing) {
   if (!has_bridges(devnet)) return {};
   const Deployment deployment = TUVALO_TRY(read_deployment(devnet));
-  json::object evm_node = TUVALO_TRY(describe_process(get_evm_directory(devnet), deployment.port));
+  json::object evm_node = TUVALO_TRY(describe_process(get_evm_directory(devnet), format_url(deployment.port)));
   evm_node.insert({{"contract", evm::format_data(deployment.contract)},
                    {"token", evm::format_data(deployment.token)},
                    {"wallet_key_file", get_wallet_path(devnet).string()}});
@@ -280,7 +266,7 @@ Result<> list_bridges(const Devnet& devnet, json::object& listing) {
   json::array& bridges = listing["bridges"].emplace_array();
   for (size_t index = 0; index < devnet.genesis.validators.size(); ++index) {
     const Path directory = get_bridge_directory(devnet, index);
-    json::object entry = TUVALO_TRY(describe_process(directory, deployment.port + 1 + index));
+    json::object entry = TUVALO_TRY(describe_process(directory, format_url(deployment.port + 1 + index)));
     entry.insert({{"index", index}, {"config_file", (directory / "config.toml").string()}});
     bridges.emplace_back(std::move(entry));
   }

@@ -9,6 +9,7 @@
 #include "devnet/host_list.hpp"
 #include "devnet/node_config.hpp"
 #include "devnet/trader_gateway.hpp"
+#include "devnet/trading_page.hpp"
 #include "devnet/wait.hpp"
 #include "launch/toml_schema.hpp"
 #include "net/http.hpp"
@@ -88,6 +89,7 @@ Result<> write_listing(const Devnet& devnet) {
     listing.at(fmt::format("{}s", get_name(node.role))).as_array().push_back(std::move(entry));
   }
   TUVALO_TRY(list_bridges(devnet, listing));
+  TUVALO_TRY(list_page(devnet, listing));
   return launch::replace_text_file(devnet.directory / "devnet.json", json::serialize(listing) + "\n");
 }
 
@@ -189,6 +191,7 @@ Result<> start_nodes(const Devnet& devnet, const StartOptions& options) {
     if (result && !started) result = make_error("cannot start {}: {}", node.get_name(), started.error().message);
   }
   if (result) result = start_bridges(devnet, options.selection.validator_index);
+  if (result && !options.selection.validator_index) result = start_page(devnet);
   TUVALO_TRY(write_listing(devnet));
   return result;
 }
@@ -196,6 +199,7 @@ Result<> start_nodes(const Devnet& devnet, const StartOptions& options) {
 Result<> stop_nodes(const Devnet& devnet, const NodeSelection& selection) {
   const auto lock = TUVALO_TRY(lock_directory(devnet.directory));
   if (!selection.validator_index) TUVALO_TRY(stop_gateways(devnet));
+  if (!selection.validator_index) TUVALO_TRY(stop_page(devnet));
   TUVALO_TRY(stop_bridges(devnet, selection.validator_index));
   std::vector<ProcessId> processes;
   for (const Node& node : TUVALO_TRY(select_nodes(devnet, selection))) {
@@ -234,6 +238,7 @@ Result<> bring_up(const Devnet& devnet, const StartOptions& options, std::ostrea
     if (!options.bridge) return {};
     TUVALO_TRY(create_bridges(devnet, *options.bridge));
     progress << "deployed the bridge contract and started the bridges\n";
+    if (options.has_page) TUVALO_TRY(create_page(devnet, options.bridge->base_port));
     return write_listing(devnet);
   };
   Result<> result = start_and_fund();

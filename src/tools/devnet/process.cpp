@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <boost/json.hpp>
 #include <csignal>
 #include <cstring>
 #include <fstream>
@@ -117,6 +118,27 @@ Result<std::optional<ProcessId>> find_recorded_process(const launch::Path& direc
   ProcessId process;
   TUVALO_TRY(launch::read_toml_file(directory / "process.toml", [&](auto& schema) { bind_process(schema, process); }));
   return is_running(process) ? std::optional(process) : std::nullopt;
+}
+
+Result<> start_recorded_process(const launch::Path& directory, const std::vector<std::string>& arguments) {
+  if (TUVALO_TRY(find_recorded_process(directory))) return {};
+  return record_process(directory, TUVALO_TRY(start_process(arguments, directory / "log", Lifetime::detached)));
+}
+
+Result<> stop_recorded_processes(const std::vector<launch::Path>& directories) {
+  std::vector<ProcessId> processes;
+  for (const launch::Path& directory : directories) {
+    if (const std::optional<ProcessId> process = TUVALO_TRY(find_recorded_process(directory)))
+      processes.push_back(*process);
+  }
+  return stop_processes(processes);
+}
+
+Result<boost::json::object> describe_process(const launch::Path& directory, const std::string& url) {
+  const std::optional<ProcessId> process = TUVALO_TRY(find_recorded_process(directory));
+  return boost::json::object{{"pid", process ? boost::json::value(process->pid) : boost::json::value()},
+                             {"url", url},
+                             {"log_file", (directory / "log").string()}};
 }
 
 std::string read_last_line(const launch::Path& path) {

@@ -3,6 +3,7 @@
 
 #include <sys/types.h>
 
+#include <boost/json/fwd.hpp>
 #include <optional>
 #include <vector>
 
@@ -32,6 +33,11 @@ enum class Lifetime : uint8_t {
 // These keep a process's id in `directory`/process.toml. The second returns nothing unless that process is running.
 [[nodiscard]] Result<> record_process(const launch::Path& directory, ProcessId process);
 [[nodiscard]] Result<std::optional<ProcessId>> find_recorded_process(const launch::Path& directory);
+// Starts and records a detached process of this program, whose log is `directory`/log, unless one is running.
+[[nodiscard]] Result<> start_recorded_process(const launch::Path& directory, const std::vector<std::string>& arguments);
+[[nodiscard]] Result<> stop_recorded_processes(const std::vector<launch::Path>& directories);
+// The recorded process's entry in devnet.json.
+[[nodiscard]] Result<boost::json::object> describe_process(const launch::Path& directory, const std::string& url);
 
 // Of a log file. Empty if it cannot be read.
 std::string read_last_line(const launch::Path& path);

@@ -73,7 +73,6 @@ Result<std::string> start_gateway(const Devnet& devnet, std::optional<uint32_t> 
                                                     {"api_key", credentials.api_key},
                                                     {"api_secret", credentials.api_secret},
                                                     {"pid", process->pid},
-                                                    {"page_url", gateway::make_page_url(address, credentials)},
                                                     {"config_file", (directory / "config.toml").string()},
                                                     {"key_file", (directory / "trader.key").string()}});
 }

@@ -188,9 +188,4 @@ Result<Credentials> read_or_create_credentials(const Path& data_directory, const
   return credentials;
 }
 
-std::string make_page_url(const net::Address& address, const Credentials& credentials) {
-  return fmt::format("http://{}/#api_key={}&api_secret={}", to_string(address),
-                     net::encode_url_component(credentials.api_key), net::encode_url_component(credentials.api_secret));
-}
-
 }  // namespace tuvalo::gateway

@@ -90,7 +90,4 @@ struct Credentials {
 // becomes a symbolic link to a file beside `key_file`, so that a copy of the directory holds no secret.
 [[nodiscard]] Result<Credentials> read_or_create_credentials(const Path& data_directory, const Path& key_file);
 
-// The address of the trading page. The credentials are in the fragment, which a browser sends to no server.
-std::string make_page_url(const net::Address& address, const Credentials& credentials);
-
 }  // namespace tuvalo::gateway

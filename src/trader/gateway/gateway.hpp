@@ -7,8 +7,6 @@
 namespace tuvalo::gateway {
 
 struct Options {
-  // Serves every GET outside the API, without credentials. Called on several threads.
-  std::function<std::optional<net::HttpResponse>(std::string_view path)> find_page;
   // Called once, when the gateway starts to answer. `credentials` is null with accounts_directory.
   std::function<void(const net::Address& address, const Credentials* credentials)> on_ready;
 };

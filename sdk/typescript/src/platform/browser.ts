@@ -4,16 +4,12 @@ import { x25519 } from "@noble/curves/ed25519.js";
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, concatBytes, hexToBytes } from "@noble/hashes/utils.js";
 
-import { createWebSocketTransport } from "../websocket-transport.js";
 import type * as Node from "./node.js";
 
 type Platform = typeof Node;
 
 export { EventEmitter } from "events";
 export const addon: Platform["addon"] = undefined;
-export const openDefaultTransport: Platform["openDefaultTransport"] = (options) => createWebSocketTransport()(options);
-export const openTlsTransport: Platform["openTlsTransport"] = () =>
-  Promise.reject(new Error("a browser has no TLS socket; use createWebSocketTransport"));
 
 export const sleep: Platform["sleep"] = (delayMs, signal) =>
   new Promise((resolve, reject) => {

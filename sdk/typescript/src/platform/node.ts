@@ -7,7 +7,6 @@ import { concatBytes, hexToBytes } from "@noble/hashes/utils.js";
 
 export { EventEmitter } from "node:events";
 export { addon } from "./addon.js";
-export { openTlsTransport as openDefaultTransport, openTlsTransport } from "./tls-transport.js";
 
 /** Rejects if `signal` aborts first. */
 export const sleep = (delayMs: number, signal?: AbortSignal): Promise<void> =>

@@ -1,4 +1,5 @@
-// Length-prefixed frames over TLS 1.3, with a check of the server's certificate by the caller.
+// Length-prefixed frames over TLS 1.3, with a check of the server's certificate by the caller. It is
+// "#transport" in Node.js.
 import { once } from "node:events";
 import { connect } from "node:tls";
 import type { TLSSocket } from "node:tls";
@@ -51,3 +52,5 @@ export const openTlsTransport: OpenTransport = async (options) => {
     sendFrame: (frame) => socket.write(Buffer.concat([encode(u32, frame.length), frame])),
   };
 };
+
+export const openDefaultTransport = openTlsTransport;

@@ -1,0 +1,138 @@
+// Where an account's secret comes from, and where it is kept. A secret is a recovery phrase or a key file's text. It
+// stays in the tab's session storage, and reaches other storage only encrypted.
+import { hkdf } from "@noble/hashes/hkdf.js";
+import { sha256 } from "@noble/hashes/sha2.js";
+import { base64 } from "@scure/base";
+import { entropyToMnemonic } from "@scure/bip39";
+import { wordlist } from "@scure/bip39/wordlists/english.js";
+import { deriveKeys, formatAccountId, parseKeyFile } from "@tuvalo/sdk";
+import type { Signer, TraderKeys } from "@tuvalo/sdk";
+import { hexToBytes, isAddressEqual, recoverMessageAddress, stringToBytes } from "viem";
+import type { Address } from "viem";
+import { createSiweMessage } from "viem/siwe";
+
+import type { Config } from "./config.js";
+import type { Wallet } from "./wallet.js";
+
+const passwordIterationCount = 600_000;
+const saltSize = 16;
+const nonceSize = 12;
+
+export const isKeyFile = (secret: string): boolean => secret.trim().startsWith("tuvalo-");
+
+export function openSecret(secret: string): TraderKeys | Signer {
+  return isKeyFile(secret) ? parseKeyFile(secret) : deriveKeys(secret);
+}
+
+/**
+ * An EIP-4361 message, so that a wallet warns when another site asks for it. Every byte is an input of the account's
+ * keys: any change gives each trader a new, empty account.
+ */
+export function formatKeyMessage(
+  { chainId, bridge }: Config,
+  address: Address,
+  { host, origin }: URL | Location,
+): string {
+  return createSiweMessage({
+    domain: host,
+    address,
+    statement:
+      "This signature is the secret key of your Tuvalo account. Whoever gets it can take your funds. " +
+      `Sign it only on ${host}.`,
+    uri: origin,
+    version: "1",
+    chainId: bridge.evmChainId,
+    nonce: chainId,
+    issuedAt: new Date(0),
+  });
+}
+
+async function requestPhrase(config: Config, { client, address }: Wallet): Promise<string> {
+  const message = formatKeyMessage(config, address, location);
+  const signature = await client.signMessage({ account: address, message });
+  const signer = await recoverMessageAddress({ message, signature }).catch(() => undefined);
+  if (signer === undefined || !isAddressEqual(signer, address))
+    throw new Error("A contract wallet cannot derive an account. Create one with a recovery phrase instead.");
+  // Wallets differ in the sign of s and in the form of v, but not in r.
+  const secretPart = hexToBytes(signature).subarray(0, 32);
+  return entropyToMnemonic(hkdf(sha256, secretPart, undefined, stringToBytes("tuvalo/wallet-phrase"), 32), wordlist);
+}
+
+/** At a wallet's first use it signs twice, because one whose signatures vary could never open the account again. */
+export async function derivePhrase(config: Config, wallet: Wallet, onSecondRequest: () => void): Promise<string> {
+  const storageKey = `${config.chainId}/account-of/${wallet.address}`;
+  const knownAccount = localStorage.getItem(storageKey);
+  const phrase = await requestPhrase(config, wallet);
+  const account = formatAccountId(deriveKeys(phrase).accountId);
+  if (knownAccount === null) {
+    onSecondRequest();
+    if ((await requestPhrase(config, wallet)) !== phrase)
+      throw new Error("This wallet signs differently each time. Create an account with a recovery phrase instead.");
+    localStorage.setItem(storageKey, account);
+  } else if (knownAccount !== account) {
+    throw new Error(
+      `This wallet no longer signs as it did for ${knownAccount}. Open that account with its recovery phrase.`,
+    );
+  }
+  return phrase;
+}
+
+async function derivePasswordKey(password: string, salt: BufferSource): Promise<CryptoKey> {
+  const bytes = new TextEncoder().encode(password.normalize("NFKC"));
+  const material = await crypto.subtle.importKey("raw", bytes, "PBKDF2", false, ["deriveKey"]);
+  const derivation = { name: "PBKDF2", hash: "SHA-256", salt, iterations: passwordIterationCount };
+  return crypto.subtle.deriveKey(derivation, material, { name: "AES-GCM", length: 256 }, false, ["encrypt", "decrypt"]);
+}
+
+/** The secrets and backup marks of one chain. Accounts are named by their ids' text. */
+export class SecretStore {
+  constructor(private readonly chainId: string) {}
+
+  getSessionSecret(): string | undefined {
+    return sessionStorage.getItem(`${this.chainId}/secret`) ?? undefined;
+  }
+
+  setSessionSecret(secret: string | undefined): void {
+    if (secret === undefined) sessionStorage.removeItem(`${this.chainId}/secret`);
+    else sessionStorage.setItem(`${this.chainId}/secret`, secret);
+  }
+
+  hasBackup(account: string): boolean {
+    return localStorage.getItem(`${this.chainId}/backup/${account}`) !== null;
+  }
+
+  recordBackup(account: string): void {
+    localStorage.setItem(`${this.chainId}/backup/${account}`, "");
+  }
+
+  listEncryptedAccounts(): string[] {
+    const prefix = `${this.chainId}/encrypted/`;
+    return Object.keys(localStorage).flatMap((key) => (key.startsWith(prefix) ? key.slice(prefix.length) : []));
+  }
+
+  async storeEncrypted(account: string, secret: string, password: string): Promise<void> {
+    const header = crypto.getRandomValues(new Uint8Array(saltSize + nonceSize));
+    const key = await derivePasswordKey(password, header.subarray(0, saltSize));
+    const cipher = { name: "AES-GCM", iv: header.subarray(saltSize) };
+    const ciphertext = new Uint8Array(await crypto.subtle.encrypt(cipher, key, new TextEncoder().encode(secret)));
+    localStorage.setItem(
+      `${this.chainId}/encrypted/${account}`,
+      base64.encode(Uint8Array.of(...header, ...ciphertext)),
+    );
+  }
+
+  async readEncrypted(account: string, password: string): Promise<string> {
+    const bytes = base64.decode(localStorage.getItem(`${this.chainId}/encrypted/${account}`) ?? "").slice();
+    const key = await derivePasswordKey(password, bytes.subarray(0, saltSize));
+    const cipher = { name: "AES-GCM", iv: bytes.subarray(saltSize, saltSize + nonceSize) };
+    try {
+      return new TextDecoder().decode(await crypto.subtle.decrypt(cipher, key, bytes.subarray(saltSize + nonceSize)));
+    } catch (cause) {
+      throw new Error("The password is wrong.", { cause });
+    }
+  }
+
+  removeEncrypted(account: string): void {
+    localStorage.removeItem(`${this.chainId}/encrypted/${account}`);
+  }
+}

@@ -1,0 +1,179 @@
+// All that this browser remembers of an account, and how verified updates change it. It does no I/O. The record is
+// stored whole, so its `resumeHeight` always matches the updates that it has applied.
+import type { AccountUpdate, Operation, RefusalReason, TradingEvent } from "@tuvalo/sdk";
+import { bytesToHex } from "viem";
+import type { Hex } from "viem";
+
+import type { OrderTerms } from "./figures.js";
+import type { CancelReason } from "./refusals.js";
+
+export const maxRowCount = 200;
+
+export type ActionOutcome =
+  | { readonly state: "saved"; readonly refusal: RefusalReason | undefined }
+  /** It had no effect, and never will. */
+  | { readonly state: "dropped" }
+  /** No validator still holds the updates that would tell. */
+  | { readonly state: "unknown" };
+
+export interface ActionRecord {
+  /** The commitment that the chain's outcome names. */
+  readonly id: string;
+  readonly description: string;
+  readonly kind: Operation["kind"];
+  readonly market?: number;
+  /** Of the order that it places or cancels. */
+  readonly clientOrderId?: bigint;
+  /** No block above it can execute the action. */
+  readonly lastHeight: bigint;
+  outcome?: ActionOutcome;
+  /** The trader may have missed its outcome, so a notice stays until it is dismissed. */
+  hasNotice: boolean;
+}
+
+export interface OrderRecord {
+  terms: OrderTerms;
+  readonly timeMs: number;
+  state: "sent" | "preconfirmed" | "open" | "filled" | "cancelled" | "refused" | "dropped" | "unknown";
+  reason?: RefusalReason | CancelReason;
+  filledSize: bigint;
+  /** The sum of each fill's price times its size. */
+  filledTickLots: bigint;
+  fee: bigint;
+  preconfirmationMs?: number;
+  savedMs?: number;
+}
+
+export interface Deposit {
+  readonly kind: "deposit";
+  readonly timeMs: number;
+  readonly amount: bigint;
+  state: "signing" | "sent" | "included" | "final" | "credited" | "failed" | "untracked";
+  /** The EVM chain's height before the wallet was asked. */
+  readonly firstBlock?: bigint;
+  transactionHash?: Hex;
+}
+
+export interface Withdrawal {
+  readonly kind: "withdrawal";
+  readonly timeMs: number;
+  readonly amount: bigint;
+  readonly id: Hex;
+  readonly destination: Hex;
+  /** The contract has shown this, through the trader's wallet. */
+  isPaid: boolean;
+}
+
+export interface AccountRecord {
+  resumeHeight?: bigint;
+  checkpoint?: Uint8Array;
+  isRegistered: boolean;
+  /** The lists are oldest first. */
+  actions: ActionRecord[];
+  orders: OrderRecord[];
+  transfers: (Deposit | Withdrawal)[];
+}
+
+export const createRecord = (): AccountRecord => ({ isRegistered: false, actions: [], orders: [], transfers: [] });
+
+export const isPending = ({ state }: OrderRecord): boolean => state === "sent" || state === "preconfirmed";
+
+export function isInProgress(transfer: Deposit | Withdrawal): boolean {
+  if (transfer.kind === "withdrawal") return !transfer.isPaid;
+  return transfer.state !== "credited" && transfer.state !== "failed" && transfer.state !== "untracked";
+}
+
+export function findOrder({ orders }: AccountRecord, clientOrderId: bigint | undefined): OrderRecord | undefined {
+  return orders.findLast(({ terms }) => terms.clientOrderId === clientOrderId);
+}
+
+export function findPlacedOrder(record: AccountRecord, action: ActionRecord): OrderRecord | undefined {
+  return action.kind === "placeOrder" ? findOrder(record, action.clientOrderId) : undefined;
+}
+
+export function addOrder(record: AccountRecord, terms: OrderTerms, timeMs: number): OrderRecord {
+  const order: OrderRecord = { terms, timeMs, state: "sent", filledSize: 0n, filledTickLots: 0n, fee: 0n };
+  record.orders.push(order);
+  return order;
+}
+
+/** An order that took effect gets its state from its events. */
+export function resolveAction(record: AccountRecord, action: ActionRecord, outcome: ActionOutcome): void {
+  if (action.outcome !== undefined) return;
+  action.outcome = outcome;
+  action.hasNotice ||= outcome.state !== "saved";
+  const order = findPlacedOrder(record, action);
+  if (order === undefined) return;
+  if (outcome.state !== "saved") order.state = outcome.state;
+  else if (outcome.refusal !== undefined) [order.state, order.reason] = ["refused", outcome.refusal];
+}
+
+function applyEvent(record: AccountRecord, event: TradingEvent, timeMs: number): void {
+  if (event.kind === "deposit") {
+    const deposit = record.transfers.find(
+      (transfer): transfer is Deposit =>
+        transfer.kind === "deposit" && transfer.amount === event.amount && isInProgress(transfer),
+    );
+    if (deposit) deposit.state = "credited";
+    else record.transfers.push({ kind: "deposit", timeMs, amount: event.amount, state: "credited" });
+  }
+  if (event.kind === "orderAccepted") {
+    const order = findOrder(record, event.order.clientOrderId) ?? addOrder(record, event.order, timeMs);
+    [order.terms, order.state, order.reason] = [event.order, "open", undefined];
+  }
+  const order = "clientOrderId" in event ? findOrder(record, event.clientOrderId) : undefined;
+  if (order === undefined) return;
+  if (event.kind === "orderModified")
+    order.terms = { ...order.terms, price: event.price, size: order.filledSize + event.remainingSize };
+  if (event.kind === "orderCancelled") [order.state, order.reason] = ["cancelled", event.refusal ?? event.reason];
+  if (event.kind === "fill") {
+    order.filledSize += event.size;
+    order.filledTickLots += event.price * event.size;
+    order.fee += event.fee;
+    if (event.remainingSize === 0n && order.state !== "unknown") order.state = "filled";
+  }
+}
+
+export function applyUpdate(record: AccountRecord, update: AccountUpdate, timeMs: number): void {
+  record.isRegistered ||= update.isRegistered;
+  const unresolved = new Map(
+    record.actions.filter(({ outcome }) => !outcome).map((action) => [`0x${action.id}`, action]),
+  );
+  for (const { orderId, refusal } of update.outcomes) {
+    const action = unresolved.get(bytesToHex(orderId));
+    if (action) resolveAction(record, action, { state: "saved", refusal: refusal?.reason });
+  }
+  for (const event of update.events) applyEvent(record, event, timeMs);
+  for (const { id, amount, destination } of update.withdrawals) {
+    const fields = { id: bytesToHex(id), destination: bytesToHex(destination) };
+    record.transfers.push({ kind: "withdrawal", timeMs, amount, ...fields, isPaid: false });
+  }
+}
+
+/** Every update up to `deliveredHeight` has been applied, so an action that has expired by then never executed. */
+export function advanceRecord(record: AccountRecord, deliveredHeight: bigint): void {
+  record.resumeHeight = deliveredHeight;
+  for (const action of record.actions) {
+    if (action.lastHeight <= deliveredHeight) resolveAction(record, action, { state: "dropped" });
+  }
+}
+
+/** Gives up the updates after `resumeHeight`, and claims nothing about what they would have changed. */
+export function skipMissedUpdates(record: AccountRecord): void {
+  record.resumeHeight = undefined;
+  for (const action of record.actions) resolveAction(record, action, { state: "unknown" });
+  for (const order of record.orders) if (order.state === "open") order.state = "unknown";
+  for (const transfer of record.transfers) {
+    if (transfer.kind === "deposit" && isInProgress(transfer)) transfer.state = "untracked";
+  }
+}
+
+/** Keeps the newest rows of each list, and all that still need the trader's attention. */
+export function trimRecord(record: AccountRecord): void {
+  const trim = <Row>(rows: Row[], isKept: (row: Row) => boolean) =>
+    rows.filter((row, index) => index >= rows.length - maxRowCount || isKept(row));
+  record.actions = record.actions.filter(({ outcome, hasNotice }) => outcome === undefined || hasNotice);
+  const namedIds = new Set(record.actions.map(({ clientOrderId }) => clientOrderId));
+  record.orders = trim(record.orders, ({ terms }) => namedIds.has(terms.clientOrderId));
+  record.transfers = trim(record.transfers, isInProgress);
+}

@@ -1,0 +1,186 @@
+// The bridge contract through the trader's wallet, and the bridge processes' word on withdrawals.
+import { sha256 } from "@noble/hashes/sha2.js";
+import { formatAccountId } from "@tuvalo/sdk";
+import * as viem from "viem";
+import type { Address, Hex } from "viem";
+
+import { fetchJson } from "../common/polling.js";
+import type { Deposit, Withdrawal } from "./account_record.js";
+import type { AccountSession } from "./account_session.js";
+import type { Config } from "./config.js";
+import { formatExactUsd } from "./figures.js";
+import { isRejection } from "./wallet.js";
+import type { EvmClient, Wallet } from "./wallet.js";
+
+const minDeposit = 1_000_000n;
+const faucetAmount = 10_000_000_000n;
+const accountTarget = 0;
+
+const abi = viem.parseAbi([
+  "function token() view returns (address)",
+  "function tuvaloChainId() view returns (bytes32)",
+  "function isLocked() view returns (bool)",
+  "function paidAmounts(bytes32 leaf) view returns (uint256)",
+  "function deposit(string accountId, uint64 amount)",
+  "event Deposited(uint64 indexed id, uint8 target, bytes16 account, uint64 amount)",
+]);
+const mintAbi = viem.parseAbi(["function mint(address recipient, uint256 amount)"]);
+const redemptionSelectors = [
+  "submitCheckpoint(uint64,bytes32,(bytes32,bytes32,uint64)[],(uint16,bytes32,uint256)[])",
+  "payWithdrawals(uint64,bytes32,(bytes16,uint64,address,uint64,bytes32[])[])",
+].map(viem.toFunctionSelector);
+
+/** What a bridge process says, without proof. */
+export interface WithdrawalReport {
+  readonly state: string;
+  readonly payout_time_s: number | null;
+  readonly call_data: Hex | null;
+}
+
+export const getRecipient = ({ destination }: Withdrawal): Address => viem.getAddress(`0x${destination.slice(-40)}`);
+
+export class BridgeContract {
+  private readonly contract: { address: Address; abi: typeof abi };
+
+  constructor(private readonly config: Config) {
+    this.contract = { address: config.bridge.contract, abi };
+  }
+
+  async readTokenBalance({ client, address }: Wallet): Promise<bigint> {
+    const token = { address: await this.readToken(client), abi: viem.erc20Abi };
+    return client.readContract({ ...token, functionName: "balanceOf", args: [address] });
+  }
+
+  /** Adds the deposit to the session's record before the wallet can send it. */
+  async sendDeposit(
+    session: AccountSession,
+    wallet: Wallet,
+    amount: bigint,
+    report: (text: string) => void,
+  ): Promise<void> {
+    const { client, address: account } = wallet;
+    if (amount < minDeposit) throw new Error("The smallest deposit is 1 USD.");
+    const balance = await this.readTokenBalance(wallet);
+    if (amount > balance) throw new Error(`Your wallet has only ${formatExactUsd(balance)} USD.`);
+    if (await client.readContract({ ...this.contract, functionName: "isLocked" }))
+      throw new Error("The bridge is locked, and takes no deposits for now.");
+    const token = { address: await this.readToken(client), abi: viem.erc20Abi };
+    const spender = this.contract.address;
+    if ((await client.readContract({ ...token, functionName: "allowance", args: [account, spender] })) < amount) {
+      report("Step 1 of 2: in your wallet, allow the bridge to take this amount.");
+      await confirmTransaction(
+        client,
+        client.writeContract({ ...token, account, functionName: "approve", args: [spender, amount] }),
+      );
+    }
+    const args = [formatAccountId(session.keys.accountId), amount] as const;
+    const { request } = await client.simulateContract({ ...this.contract, account, functionName: "deposit", args });
+    const firstBlock = (await client.getBlockNumber()) + 1n;
+    const deposit: Deposit = { kind: "deposit", timeMs: Date.now(), amount, state: "signing", firstBlock };
+    session.record.transfers.push(deposit);
+    await session.store.saveRecord();
+    report("Step 2 of 2: confirm the deposit in your wallet.");
+    try {
+      deposit.transactionHash = await client.writeContract(request);
+      if (deposit.state === "signing") deposit.state = "sent";
+    } catch (error) {
+      // After any other error, the wallet may have sent it.
+      if (isRejection(error)) session.record.transfers = session.record.transfers.filter((other) => other !== deposit);
+      throw error;
+    } finally {
+      session.publishChange();
+    }
+  }
+
+  /** Only the chain's own update marks a deposit as credited. */
+  async readDepositProgress(client: EvmClient, session: AccountSession, deposit: Deposit): Promise<Partial<Deposit>> {
+    const hash = deposit.transactionHash;
+    const receipt = hash && (await client.getTransactionReceipt({ hash }).catch(() => undefined));
+    if (receipt?.status === "reverted") return { state: "failed" };
+    // A reload can lose the hash, and a wallet can replace the transaction with a faster one.
+    const inclusion = receipt ?? (await this.findDepositLog(client, session, deposit));
+    if (inclusion === undefined) return hash ? { state: "sent" } : {};
+    const { number: finalBlock } = await client.getBlock({ blockTag: "finalized" });
+    return {
+      state: inclusion.blockNumber <= finalBlock ? "final" : "included",
+      transactionHash: inclusion.transactionHash,
+    };
+  }
+
+  async isPaid(client: EvmClient, { id, amount, destination }: Withdrawal): Promise<boolean> {
+    const amountBytes = viem.numberToBytes(amount, { size: 8 }).reverse();
+    const fields = [
+      viem.stringToBytes("\x11tuvalo/withdrawal"),
+      viem.hexToBytes(id),
+      amountBytes,
+      viem.hexToBytes(destination),
+    ];
+    const leaf = viem.bytesToHex(sha256(viem.concatBytes(fields)));
+    const call = { ...this.contract, functionName: "paidAmounts", args: [leaf], blockTag: "finalized" } as const;
+    return (await client.readContract(call)) >= amount;
+  }
+
+  /** Returns nothing if the bridge does not answer, or does not know the withdrawal yet. */
+  fetchReport({ id }: Withdrawal): Promise<WithdrawalReport | undefined> {
+    return this.fetchFromBridge(`/v1/withdrawals/${id.slice(2)}`);
+  }
+
+  async fetchRelayFee(): Promise<bigint | undefined> {
+    const status = await this.fetchFromBridge<{ relay_fee_micro_usd?: number }>("/v1/status");
+    return Number.isSafeInteger(status?.relay_fee_micro_usd) ? BigInt(status?.relay_fee_micro_usd ?? 0) : undefined;
+  }
+
+  /** A dishonest bridge can only waste gas, because neither allowed call takes tokens from its sender. */
+  async redeemWithdrawal({ client, address }: Wallet, callData: Hex): Promise<void> {
+    if (!redemptionSelectors.includes(callData.slice(0, 10) as Hex))
+      throw new Error("The bridge proposed a transaction that redeems nothing.");
+    await confirmTransaction(
+      client,
+      client.sendTransaction({ account: address, to: this.contract.address, data: callData }),
+    );
+  }
+
+  /** Works only on a devnet, whose node gives gas and whose token anyone can mint. */
+  async mintTestTokens({ client, address }: Wallet): Promise<void> {
+    const node = viem.createTestClient({ mode: "anvil", transport: viem.http(this.config.bridge.devnetRpcUrl) });
+    await node.setBalance({ address, value: viem.parseEther("10") });
+    const token = { address: await this.readToken(client), abi: mintAbi, account: address };
+    await confirmTransaction(
+      client,
+      client.writeContract({ ...token, functionName: "mint", args: [address, faucetAmount] }),
+    );
+  }
+
+  private async readToken(client: EvmClient): Promise<Address> {
+    const chainId = await client.readContract({ ...this.contract, functionName: "tuvaloChainId" });
+    if (chainId !== `0x${this.config.chainId}`) throw new Error("The page's bridge contract belongs to another chain.");
+    return client.readContract({ ...this.contract, functionName: "token" });
+  }
+
+  private async findDepositLog(client: EvmClient, { keys, record }: AccountSession, deposit: Deposit) {
+    if ((deposit.firstBlock ?? 0n) > (await client.getBlockNumber())) return undefined;
+    const filter = { ...this.contract, eventName: "Deposited", fromBlock: deposit.firstBlock, strict: true } as const;
+    const claimedHashes = record.transfers.map(
+      (other) => other.kind === "deposit" && other !== deposit && other.transactionHash,
+    );
+    return (await client.getContractEvents(filter)).find(
+      ({ args, transactionHash }) =>
+        args.target === accountTarget &&
+        args.account === viem.bytesToHex(keys.accountId) &&
+        args.amount === deposit.amount &&
+        !claimedHashes.includes(transactionHash),
+    );
+  }
+
+  /** Each request goes to a random bridge, so one that is down or dishonest cannot hide a withdrawal's progress. */
+  private fetchFromBridge<T>(path: string): Promise<T | undefined> {
+    const { urls } = this.config.bridge;
+    const url = urls[Math.floor(Math.random() * urls.length)];
+    return fetchJson(url + path).catch(() => undefined) as Promise<T | undefined>;
+  }
+}
+
+async function confirmTransaction(client: EvmClient, sent: Promise<Hex>): Promise<void> {
+  const { status } = await client.waitForTransactionReceipt({ hash: await sent });
+  if (status !== "success") throw new Error("The transaction failed.");
+}

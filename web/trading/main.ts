@@ -1,0 +1,36 @@
+import { formatAccountId } from "@tuvalo/sdk";
+
+import { showChainState } from "../common/chain_status.js";
+import { getElement, onAction } from "../common/dom.js";
+import { getErrorMessage } from "../common/format.js";
+import { openSecret, SecretStore } from "./account_keys.js";
+import { AccountSession } from "./account_session.js";
+import { fetchConfig } from "./config.js";
+import { initializeAccountSettings, waitForSecret } from "./login.js";
+import { RecordStore } from "./record_store.js";
+import { Workspace } from "./workspace.js";
+
+async function runPage(): Promise<void> {
+  // A static host may send no frame-ancestors header, and a policy in the document cannot state it.
+  if (self !== top) throw new Error("The page does not run inside another site's frame.");
+  if (!isSecureContext) throw new Error("The page holds keys, so it runs only over HTTPS or on localhost.");
+  const config = await fetchConfig();
+  const secrets = new SecretStore(config.chainId);
+  const secret = secrets.getSessionSecret() ?? (await waitForSecret(config, secrets));
+  secrets.setSessionSecret(secret);
+  const keys = openSecret(secret);
+  const account = formatAccountId(keys.accountId);
+  initializeAccountSettings(secrets, account, secret);
+
+  showChainState("warning", "Waiting", "Another tab has this account open. Close it if this message stays.");
+  const session = new AccountSession(config, keys, await RecordStore.open(`${config.chainId}/${account}`));
+  new Workspace(session).start();
+  await session.run();
+  showChainState("warning", "In another tab", "");
+  for (const dialog of document.querySelectorAll("dialog")) dialog.close();
+  for (const id of ["workspace", "account-menu", "action-notices", "finality"]) getElement(id).hidden = true;
+  getElement("other-tab").hidden = false;
+}
+
+onAction("reload", () => location.reload());
+runPage().catch((error: unknown) => showChainState("bad", "Cannot start", getErrorMessage(error)));

@@ -1,0 +1,107 @@
+// What became of orders and other actions, as badges, messages and notices.
+import { createElement, createSpan, getElement, onAction, setContent } from "../common/dom.js";
+import { findPlacedOrder } from "./account_record.js";
+import type { ActionRecord, OrderRecord } from "./account_record.js";
+import type { AccountSession, Submission } from "./account_session.js";
+import { formatAveragePrice, formatExactUsd, formatSize } from "./figures.js";
+import { describeReason } from "./refusals.js";
+
+type Content = Node | string;
+
+const badges: Record<OrderRecord["state"], [label: string, className: string]> = {
+  sent: ["Sent", "muted"],
+  preconfirmed: ["Pre-confirmed", "warning"],
+  open: ["Open", "accent"],
+  filled: ["Filled", "good"],
+  cancelled: ["Cancelled", "muted"],
+  refused: ["Refused", "bad"],
+  dropped: ["Not executed", "bad"],
+  unknown: ["Unknown", "warning"],
+};
+
+export function createStatus({ state, filledSize }: OrderRecord): HTMLElement {
+  const isPartial = filledSize > 0n && (state === "open" || state === "cancelled");
+  const [label, className] = badges[state];
+  return createSpan(`badge ${className}`, isPartial ? `${label}, partly filled` : label);
+}
+
+export function describeOrderReason(session: AccountSession, { reason, terms }: OrderRecord): string {
+  return reason === undefined ? "" : describeReason(reason, session.markets.at(terms.market)?.parameters);
+}
+
+function describeOrder(session: AccountSession, order: OrderRecord): Content[] {
+  const { terms, filledSize, filledTickLots, fee } = order;
+  const parameters = session.markets.at(terms.market)?.parameters;
+  let fills = "";
+  if (parameters && filledSize > 0n) {
+    const whole = filledSize < terms.size ? ` of ${formatSize(terms.size, parameters)}` : "";
+    const price = formatAveragePrice(filledTickLots, filledSize, parameters);
+    fills = ` ${formatSize(filledSize, parameters)}${whole} at an average of ${price}, fee ${formatExactUsd(fee)} USD.`;
+  }
+  return [createStatus(order), `${fills} ${describeOrderReason(session, order)}`];
+}
+
+function describeRefusal(session: AccountSession, { outcome, market }: ActionRecord): string | undefined {
+  if (outcome?.state !== "saved" || outcome.refusal === undefined) return undefined;
+  return describeReason(outcome.refusal, market === undefined ? undefined : session.markets.at(market)?.parameters);
+}
+
+function describeAction(session: AccountSession, action: ActionRecord): Content[] {
+  const { description, outcome } = action;
+  if (outcome === undefined) return [`${description} has no outcome yet, and may still execute.`];
+  if (outcome.state === "dropped") return [`${description} had no effect, and never will.`];
+  if (outcome.state === "unknown") return [`${description} is too old to trace. Check your positions and statement.`];
+  const refusal = describeRefusal(session, action);
+  if (refusal !== undefined) return [`${description} was refused. ${refusal}`];
+  const order = findPlacedOrder(session.record, action);
+  return order ? [`${description} had arrived: `, ...describeOrder(session, order)] : [`${description} took effect.`];
+}
+
+/** The message beside the control that sent it. */
+export function describeSubmission(session: AccountSession, { action, failure, description }: Submission): Content[] {
+  if (failure !== undefined) return [createSpan("bad", `${description} was not sent. ${failure}`)];
+  if (action?.outcome === undefined && action?.hasNotice)
+    return [createSpan("warning", "No outcome yet, and it may still execute. A notice follows it.")];
+  const order = action && findPlacedOrder(session.record, action);
+  if (order) return describeOrder(session, order);
+  if (action?.outcome === undefined) return [createSpan("muted", "Sending…")];
+  const refusal = describeRefusal(session, action);
+  return refusal === undefined ? describeAction(session, action) : [createSpan("bad", `Refused. ${refusal}`)];
+}
+
+/** The actions of `kind` that a trader who saw no answer might repeat, although they may have taken effect. */
+export function listUnconfirmedActions({ record }: AccountSession, kind: ActionRecord["kind"]): ActionRecord[] {
+  const hadNoEffect = ({ outcome }: ActionRecord) =>
+    outcome?.state === "dropped" || (outcome?.state === "saved" && outcome.refusal !== undefined);
+  return record.actions.filter((action) => action.kind === kind && action.hasNotice && !hadNoEffect(action));
+}
+
+export function createCancelButton(market: number, clientOrderId: bigint): HTMLElement {
+  const attributes = { "data-action": "cancel", "data-market": market, "data-id": String(clientOrderId) };
+  return createElement("button", attributes, "Cancel");
+}
+
+export function initializeNotices(session: AccountSession): void {
+  onAction("dismiss", ({ id }) => {
+    for (const action of session.record.actions) if (action.id === id) action.hasNotice = false;
+    session.publishChange();
+  });
+}
+
+/** A notice without an outcome cannot be dismissed. */
+export function renderNotices(session: AccountSession): void {
+  const createNotice = (action: ActionRecord) => {
+    const notice = createElement("p", {}, ...describeAction(session, action), " ");
+    const target = session.snapshot?.openOrders.find(
+      ({ order }) => order.clientOrderId === action.clientOrderId,
+    )?.order;
+    if (action.kind === "cancelOrder" && action.outcome?.state === "dropped" && target)
+      notice.append("The order is still open. ", createCancelButton(target.market, target.clientOrderId), " ");
+    if (action.outcome)
+      notice.append(createElement("button", { "data-action": "dismiss", "data-id": action.id }, "Dismiss"));
+    return notice;
+  };
+  const notices = session.record.actions.filter(({ hasNotice }) => hasNotice).map(createNotice);
+  getElement("action-notices").hidden = notices.length === 0;
+  setContent("action-notices", ...notices);
+}

@@ -1,0 +1,205 @@
+// Deposits and withdrawals, and the progress of each.
+import { hexToBytes, isAddress, isAddressEqual, pad, zeroAddress } from "viem";
+import type { Address } from "viem";
+
+import {
+  createElement,
+  createSpan,
+  getElement,
+  getInput,
+  onAction,
+  onSubmit,
+  setContent,
+  setTable,
+} from "../common/dom.js";
+import type { Column } from "../common/dom.js";
+import { formatDateTime, formatName } from "../common/format.js";
+import { isInProgress } from "./account_record.js";
+import type { Deposit, Withdrawal } from "./account_record.js";
+import type { AccountSession, PageOperation } from "./account_session.js";
+import { BridgeContract, getRecipient } from "./bridge_contract.js";
+import type { WithdrawalReport } from "./bridge_contract.js";
+import { getDialog, getValue, readCount, runTask } from "./controls.js";
+import { formatExactUsd } from "./figures.js";
+import { listUnconfirmedActions } from "./outcomes.js";
+import { SubmissionLine } from "./submission_line.js";
+import { connectWallet, findEvmClient } from "./wallet.js";
+import type { EvmClient } from "./wallet.js";
+
+type Progress = [label: string, className: string];
+
+const depositProgress: Record<Deposit["state"], Progress> = {
+  signing: ["1 of 4: waiting for your wallet", "warning"],
+  sent: ["2 of 4: sent", "warning"],
+  included: ["3 of 4: waiting until its block is final", "warning"],
+  final: ["4 of 4: the validators are crediting it", "warning"],
+  credited: ["Credited", "good"],
+  failed: ["Failed: no tokens moved", "bad"],
+  untracked: ["Not tracked: see your statement", "muted"],
+};
+
+function describeWithdrawal({ isPaid }: Withdrawal, report: WithdrawalReport | undefined): Progress {
+  if (isPaid) return ["Paid", "good"];
+  if (report?.state === "paid") return ["4 of 4: paid, says a bridge, and not yet seen as final", "warning"];
+  if (report?.state === "locked") return ["The bridge is locked: it waits for the validators", "bad"];
+  if (report?.state === "payable") return ["3 of 4: ready to be paid", "warning"];
+  if (report?.state === "waiting_for_checkpoint" && report.call_data)
+    return ["1 of 4: signed, and waiting to be submitted", "warning"];
+  if (report?.state !== "in_dispute") return ["1 of 4: waiting for the validators' signatures", "warning"];
+  const endTime = new Date(1000 * Number(report.payout_time_s)).getTime();
+  return [`2 of 4: safety delay${endTime > 0 ? ` until ${formatDateTime(endTime).slice(11)}` : ""}`, "warning"];
+}
+
+export class Transfers {
+  private readonly contract: BridgeContract;
+  private readonly withdrawalLine: SubmissionLine;
+  private readonly reports = new WeakMap<Withdrawal, WithdrawalReport>();
+  private relayFee: bigint | undefined;
+  private tokenBalance: bigint | undefined;
+
+  constructor(private readonly session: AccountSession) {
+    const { bridge } = session.config;
+    this.contract = new BridgeContract(session.config);
+    this.withdrawalLine = new SubmissionLine(session, "withdrawal-message");
+    getElement("faucet").hidden = bridge.devnetRpcUrl === undefined;
+    onAction("open-transfers", () => getDialog("transfers").showModal());
+    onAction("mint", () =>
+      runTask("deposit-message", async (report) => {
+        report("Confirm the test tokens in your wallet.");
+        await this.contract.mintTestTokens(await connectWallet(bridge));
+        report("Your wallet has received 10,000 test USD, and gas.");
+      }),
+    );
+    onSubmit("deposit-form", () =>
+      runTask("deposit-message", async (report) => {
+        const amount = readCount("deposit-amount", "amount");
+        await this.contract.sendDeposit(session, await connectWallet(bridge), amount, report);
+        getInput("deposit-amount").value = "";
+        report("");
+      }),
+    );
+    onSubmit("withdrawal-form", () => {
+      if (this.withdrawalLine.submit(() => this.prepareWithdrawal())) getInput("withdrawal-amount").value = "";
+    });
+    onAction("redeem", ({ id }) =>
+      runTask("deposit-message", async (report) => {
+        report("Confirm the transaction in your wallet.");
+        await this.redeemWithdrawal(id);
+        report("");
+      }),
+    );
+    onAction("stop-tracking", ({ time }) => {
+      for (const transfer of session.record.transfers) {
+        if (transfer.kind === "deposit" && transfer.timeMs === Number(time)) transfer.state = "untracked";
+      }
+      session.publishChange();
+    });
+  }
+
+  /** The wallet's node and the bridges are asked only while the dialog is open. */
+  async updateProgress(): Promise<void> {
+    if (!getDialog("transfers").open) return;
+    const client = await findEvmClient(this.session.config.bridge);
+    const pending = this.session.record.transfers.filter(isInProgress);
+    await Promise.all([this.updateWallet(client), ...pending.map((transfer) => this.updateTransfer(client, transfer))]);
+    this.relayFee ??= await this.contract.fetchRelayFee();
+  }
+
+  render(): void {
+    const { snapshot, record, isLive } = this.session;
+    const formatLimit = (amount: bigint | undefined) =>
+      `Amount, USD${amount === undefined ? "" : ` (up to ${formatExactUsd(amount)})`}`;
+    setContent("wallet-balance", formatLimit(this.tokenBalance));
+    setContent("withdrawable", formatLimit(snapshot?.withdrawable));
+    const fee = this.relayFee === undefined ? "a fixed fee" : `${formatExactUsd(this.relayFee)} USD`;
+    setContent(
+      "withdrawal-fee",
+      `The bridge takes ${fee} from each withdrawal. One of at most that amount is free, and you redeem it yourself, in two steps.`,
+    );
+    getInput("deposit").disabled = !isLive;
+    getInput("withdraw").disabled = !isLive || this.withdrawalLine.isSending;
+    this.withdrawalLine.render();
+    const columns: Column<Deposit | Withdrawal>[] = [
+      ["Seen, UTC", ({ timeMs }) => formatDateTime(timeMs).slice(5), "muted"],
+      [
+        "Transfer",
+        (row) =>
+          createElement(
+            "span",
+            {
+              title:
+                row.kind === "deposit" ? (row.transactionHash ?? "") : `${row.id.slice(2)} to ${getRecipient(row)}`,
+            },
+            formatName(row.kind),
+          ),
+      ],
+      ["USD", ({ amount }) => formatExactUsd(amount), "number"],
+      ["Progress", (row) => this.createProgress(row)],
+      ["", (row) => this.createControl(row)],
+    ];
+    setTable("transfer-list", columns, record.transfers.toReversed(), "This browser has seen no transfers yet.");
+  }
+
+  private createProgress(row: Deposit | Withdrawal): HTMLElement {
+    const [label, className] =
+      row.kind === "deposit" ? depositProgress[row.state] : describeWithdrawal(row, this.reports.get(row));
+    return createSpan(`badge ${className}`, label);
+  }
+
+  private createControl(row: Deposit | Withdrawal): HTMLElement | string {
+    if (row.kind === "deposit") {
+      const attributes = { class: "link", "data-action": "stop-tracking", "data-time": row.timeMs };
+      return row.state === "signing" || row.state === "sent"
+        ? createElement("button", attributes, "Stop tracking")
+        : "";
+    }
+    const attributes = { class: "link", "data-action": "redeem", "data-id": row.id, title: "With your own gas" };
+    return !row.isPaid && this.reports.get(row)?.call_data ? createElement("button", attributes, "Redeem") : "";
+  }
+
+  private prepareWithdrawal(): [PageOperation, string] {
+    if (listUnconfirmedActions(this.session, "withdraw").length > 0)
+      throw new Error("An earlier withdrawal has a notice at the top of the page. Read and dismiss it first.");
+    const amount = readCount("withdrawal-amount", "amount");
+    const address = getValue("withdrawal-destination");
+    if (!isAddress(address))
+      throw new Error("The address is mistyped: it is not 0x and 40 digits with the right capitals.");
+    if ([zeroAddress, this.session.config.bridge.contract].some((other: Address) => isAddressEqual(other, address)))
+      throw new Error("Tokens sent to that address would be lost.");
+    const withdrawable = this.session.snapshot?.withdrawable ?? amount;
+    if (amount > withdrawable) throw new Error(`You can withdraw up to ${formatExactUsd(withdrawable)} USD.`);
+    const description = `The withdrawal of ${formatExactUsd(amount)} USD to ${address}`;
+    return [{ kind: "withdraw", amount, destination: hexToBytes(pad(address)) }, description];
+  }
+
+  private async redeemWithdrawal(id: string): Promise<void> {
+    const withdrawal = this.session.record.transfers.find(
+      (row): row is Withdrawal => row.kind === "withdrawal" && row.id === id,
+    );
+    const callData = withdrawal && this.reports.get(withdrawal)?.call_data;
+    if (callData) await this.contract.redeemWithdrawal(await connectWallet(this.session.config.bridge), callData);
+  }
+
+  private async updateWallet(client: EvmClient | undefined): Promise<void> {
+    const address = (await client?.getAddresses())?.at(0);
+    const field = getInput("withdrawal-destination");
+    // A default value never replaces what the trader has typed.
+    if (address !== undefined) field.defaultValue = address;
+    this.tokenBalance = client && address && (await this.contract.readTokenBalance({ client, address }));
+  }
+
+  private async updateTransfer(client: EvmClient | undefined, transfer: Deposit | Withdrawal): Promise<void> {
+    if (transfer.kind === "deposit") {
+      const progress = client && (await this.contract.readDepositProgress(client, this.session, transfer));
+      // The chain may have credited it meanwhile.
+      if (!isInProgress(transfer) || (progress?.state ?? transfer.state) === transfer.state) return;
+      Object.assign(transfer, progress);
+    } else {
+      const report = await this.contract.fetchReport(transfer);
+      if (report !== undefined) this.reports.set(transfer, report);
+      if (client === undefined || !(await this.contract.isPaid(client, transfer))) return;
+      transfer.isPaid = true;
+    }
+    this.session.publishChange();
+  }
+}
