@@ -6,6 +6,7 @@ import { chromium } from "playwright-core";
 
 import { runProgram, waitUntil } from "../harness/devnet.js";
 
+const timeoutMs = 120_000;
 const pageProblems = [];
 let browser;
 
@@ -35,7 +36,7 @@ export async function openPage(url, options = {}) {
 export async function openTab(context, url, otherUrls = []) {
   const origins = [url, ...otherUrls].map((allowed) => new URL(allowed).origin);
   const page = await context.newPage();
-  page.setDefaultTimeout(Number(process.env.DEBUG_TIMEOUT ?? 120_000));
+  page.setDefaultTimeout(timeoutMs);
   page.on("pageerror", (error) => pageProblems.push(error.message));
   page.on("dialog", (dialog) => pageProblems.push(`dialog: ${dialog.message()}`));
   page.on("console", (message) => /Security Policy|Trusted/.test(message.text()) && pageProblems.push(message.text()));
@@ -52,28 +53,21 @@ export async function waitForRow(page, id, ...texts) {
     const cells = rows.slice(1).find((row) => expectedTexts.every((text) => row.includes(text)));
     return cells && Object.fromEntries(cells.map((text, index) => [rows[0][index], text]));
   };
-  return waitUntil(
-    `#${id} has a row with ${texts}`,
-    () => page.evaluate(findRow, [id, texts]),
-    Number(process.env.DEBUG_TIMEOUT ?? 120_000),
-  ).catch(async (e) => {
-    console.log("DEBUG", await page.innerText("body"));
-    throw e;
-  });
+  const row = waitUntil(`#${id} has a row with ${texts}`, () => page.evaluate(findRow, [id, texts]), timeoutMs);
+  return row.catch((error) => rethrowWithText(page, id, error));
 }
 
-export const waitForText = (page, id, text) =>
-  page
+export function waitForText(page, id, text) {
+  return page
     .locator(`#${id}`, { hasText: text })
     .waitFor()
-    .catch(async (e) => {
-      console.log(
-        "DEBUG",
-        id,
-        await page.textContent("#" + id),
-        "|",
-        await page.textContent("#banner"),
-        await page.textContent("#stale-notice"),
-      );
-      throw e;
-    });
+    .catch((error) => rethrowWithText(page, id, error));
+}
+
+async function rethrowWithText(page, id, cause) {
+  const [text, banner] = await page.evaluate(
+    (ids) => ids.map((name) => document.getElementById(name)?.textContent),
+    [id, "banner"],
+  );
+  throw new Error(`#${id} has the text "${text}", and the banner "${banner}"`, { cause });
+}

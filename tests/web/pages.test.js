@@ -50,9 +50,7 @@ test("an order fills, appears in the statement, and is only ciphertext in the ex
 
   await page.getByRole("radio", { name: "Statement" }).check();
   const entry = await waitForRow(page, "activity", "Maker fill", "BTCUSDC", "Buy", "100,000.0", "0.020");
-  const stealthAddress = (await readStatement(cluster.devnet, cluster.nodes.observers[0], 0)).entries.at(
-    -1,
-  ).stealth_address;
+  const stealthAddress = (await readStatement(cluster.devnet, cluster.nodes.observers[0], 0)).at(-1).stealth_address;
   assert.deepEqual([entry["Stealth address"], entry.Amount, entry.Balance], [stealthAddress, "-0.30", "9,999.70"]);
 
   await submitOrder(page, { side: "Sell", type: "market stop", "trigger-price": "95000", size: "0.02" });
@@ -148,6 +146,38 @@ test("a double click on Cancel, fast or slow, cancels one order", async () => {
   await submitOrder(page, { price: "97200", size: "0.001" });
   await waitForText(page, "ticket-message", /^Open/);
   assert.equal((await cluster.listOpenOrders(0)).length, 2);
+});
+
+test("a sub-account gets money by a transfer once it is open, and has its own balance and record", async () => {
+  const page = await cluster.openTrader(3);
+  const sendTransfer = async (recipient, message) => {
+    await waitForText(page, "account", "Equity");
+    await clickButton(page, "Deposit or withdraw");
+    await page.fill("#transfer-amount", "250");
+    await page.fill("#transfer-recipient", recipient);
+    await clickButton(page, "Transfer");
+    await waitForText(page, "transfer-message", message);
+    await clickButton(page, "Done");
+  };
+  const switchAccount = async (index, balance) => {
+    await page.click("#account-button");
+    await page.fill("#sub-account", String(index));
+    await clickButton(page, "Switch");
+    await waitForText(page, "account", new RegExp(`^Equity${balance}Balance`));
+  };
+  await sendTransfer("1", "That account is not open yet");
+  await sendTransfer(`tuvalo1${"q".repeat(32)}`, "mistyped");
+  await switchAccount(1, "0.00");
+  await waitForText(page, "account-button", "Sub-account 1");
+  await switchAccount(0, "10,000.00");
+  await sendTransfer("1", "The transfer of 250.00 USD to sub-account 1 took effect");
+  await switchAccount(1, "249.00");
+  assert.equal(
+    await page.textContent("#account-id"),
+    (await cluster.runTerminal(3, "balance --sub-account 1")).account,
+  );
+  await clickButton(page, "Deposit or withdraw");
+  await waitForRow(page, "transfer-list", "Transfer", "249.00", "Received, after an activation fee of 1.00");
 });
 
 test("a market listed after the genesis has its name, units and state everywhere", async (context) => {

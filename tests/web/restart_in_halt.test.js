@@ -1,6 +1,7 @@
 // The trading page in headless Chromium, opened while validators restart during a halt.
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import { waitForText } from "./browser_testing.js";
 import { PageDevnet } from "./trading_page_testing.js";
@@ -11,8 +12,10 @@ test("W6: the page shows the last height and its age, and trades once blocks res
   await cluster.stopValidators();
   for (const index of [0, 1]) await cluster.devnet.runCommand("start", "--validator", index);
   const page = await cluster.openTrader(0);
-  await waitForText(page, "banner", /No new blocks.*since block [1-9][\d,]*, \d+ s ago/);
-  assert.doesNotMatch(await page.textContent("#activity"), /No open orders/);
+  const heightPattern = /Connecting.*height is [1-9]\d*, with age \d+ ms/;
+  await waitForText(page, "banner", heightPattern);
+  for (let sampleCount = 0; sampleCount < 40; ++sampleCount)
+    assert.match(await sleep(100).then(() => page.textContent("#banner")), heightPattern);
   await cluster.startValidators();
   await page.locator("#submit-order:enabled").waitFor();
   await page.locator("#banner").waitFor({ state: "hidden" });

@@ -5,7 +5,7 @@ import { after, before, beforeEach, test } from "node:test";
 import { SNAPSHOT_BLOCKS } from "../gateway/gateway_devnet.js";
 import { waitUntil } from "../harness/devnet.js";
 import { waitForRow, waitForText } from "./browser_testing.js";
-import { fillTicket, PageDevnet, submitOrder } from "./trading_page_testing.js";
+import { fillTicket, PageDevnet, submitOrder, waitForAccount } from "./trading_page_testing.js";
 
 const stop = { side: "Sell", type: "market stop", "trigger-price": "95000", size: "0.01" };
 const maxExpiryBlocks = 40;
@@ -25,7 +25,11 @@ async function countOpenOrders(price) {
 
 const waitForOpenOrder = (price) =>
   waitUntil(`an order at ${price} is open`, async () => (await countOpenOrders(price)) > 0);
-const loseOrderReply = (page, fields) => path.loseReply(() => submitOrder(page, fields));
+
+async function loseOrderReply(page, fields) {
+  await waitForAccount(page);
+  await path.loseReply(() => submitOrder(page, fields));
+}
 
 /** Types an order and presses Enter while an earlier one is unconfirmed, and checks that nothing is sent. */
 async function checkThatOrderIsBlocked(page, fields) {
@@ -115,6 +119,7 @@ test("W24: after a lost reply, a fill and a close, an equal order is a new order
 
 test("an order that never arrived has no effect once it has expired, and a late copy changes nothing", async () => {
   const page = await cluster.openTrader(0);
+  await waitForAccount(page);
   await path.cutAtBundle(() => submitOrder(page, { price: "98500", size: "0.01" }));
   await page.reload();
   await cluster.waitForHeight((await cluster.getHeight()) + 2 * maxExpiryBlocks);
@@ -164,6 +169,7 @@ test("W25: a cancel that is lost in a halt keeps its notice through a reload, an
 
 test("a change of leverage and a withdrawal whose replies are lost keep their notices through a reload", async () => {
   const page = await cluster.openTrader(1);
+  await waitForAccount(page);
   await page.click("#margin-summary");
   await page.fill("#leverage", "19");
   await path.loseReply(() => page.getByRole("button", { name: "Set leverage" }).click());
@@ -172,7 +178,7 @@ test("a change of leverage and a withdrawal whose replies are lost keep their no
   await waitForText(page, "action-notices", "A leverage of 19× in BTCUSDC took effect.");
 
   const withdraw = async () => {
-    await waitForText(page, "account", "Equity");
+    await waitForAccount(page);
     await page.getByRole("button", { name: "Deposit or withdraw" }).click();
     await page.fill("#withdrawal-amount", "100");
     await page.fill("#withdrawal-destination", `0x${"ab".repeat(20)}`);

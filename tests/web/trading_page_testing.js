@@ -190,8 +190,11 @@ export class PageDevnet extends GatewayDevnet {
   }
 }
 
+/** The page has read the account, and its registration has ended, so the next bundle is the test's. */
+export const waitForAccount = (page) => waitForText(page, "account", /^Equity/);
+
 export async function fillTicket(page, { side = "Buy", type = "limit", ...fields }) {
-  await waitForText(page, "account", "Equity");
+  await waitForAccount(page);
   await page.getByRole("radio", { name: side }).check();
   await page.selectOption("#order-type", type);
   for (const [id, value] of Object.entries(fields)) await page.fill(`#${id}`, value);

@@ -246,6 +246,18 @@ test("a phrase that the page makes opens only after its backup, and is stored on
   assert.equal(await page.textContent("#account-id"), formatAccountId(deriveKeys(phrase).accountId));
 });
 
+test("on a chain that takes no empty account, the first deposit opens it", async (context) => {
+  const fullChain = await PageDevnet.start("--set-chain", "parameters.max_unfunded_account_count=0");
+  context.after(() => fullChain.stop());
+  const { page } = await fullChain.openWithWallet();
+  await connectAndMint(page);
+  await waitForText(page, "account", "opens it with its first deposit");
+  await sendDeposit(page, "20");
+  await waitForRow(page, "transfer-list", "Deposit", "20.00", "Credited");
+  await waitForText(page, "account", /^Equity20.00/);
+  assert.equal(await page.locator("#transfer-list tbody tr").count(), 1);
+});
+
 test("the page refuses a chain other than the pinned one, and a mistyped configuration", async () => {
   const otherChain = await cluster.openTrader(0, await cluster.createContext({ chainId: "ab".repeat(32) }));
   await waitForText(otherChain, "banner", /Connecting.*wrong_chain/);

@@ -5,7 +5,7 @@ import { sha256 } from "@noble/hashes/sha2.js";
 import { base64 } from "@scure/base";
 import { entropyToMnemonic } from "@scure/bip39";
 import { wordlist } from "@scure/bip39/wordlists/english.js";
-import { deriveKeys, formatAccountId, parseKeyFile } from "@tuvalo/sdk";
+import { deriveKeys, deriveSubAccount, formatAccountId, parseKeyFile } from "@tuvalo/sdk";
 import type { Signer, TraderKeys } from "@tuvalo/sdk";
 import { hexToBytes, isAddressEqual, recoverMessageAddress, stringToBytes } from "viem";
 import type { Address } from "viem";
@@ -20,8 +20,13 @@ const nonceSize = 12;
 
 export const isKeyFile = (secret: string): boolean => secret.trim().startsWith("tuvalo-");
 
-export function openSecret(secret: string): TraderKeys | Signer {
-  return isKeyFile(secret) ? parseKeyFile(secret) : deriveKeys(secret);
+export const maxSubAccountIndex = 999;
+
+export function openSecret(secret: string, subAccountIndex = 0): TraderKeys | Signer {
+  const keys = isKeyFile(secret) ? parseKeyFile(secret) : deriveKeys(secret);
+  if (subAccountIndex === 0) return keys;
+  if (!("viewerKey" in keys)) throw new Error("A trade-only key has no sub-accounts.");
+  return deriveSubAccount(keys as TraderKeys, subAccountIndex);
 }
 
 /**
@@ -92,9 +97,21 @@ export class SecretStore {
     return sessionStorage.getItem(`${this.chainId}/secret`) ?? undefined;
   }
 
-  setSessionSecret(secret: string | undefined): void {
-    if (secret === undefined) sessionStorage.removeItem(`${this.chainId}/secret`);
-    else sessionStorage.setItem(`${this.chainId}/secret`, secret);
+  setSessionSecret(secret: string): void {
+    sessionStorage.setItem(`${this.chainId}/secret`, secret);
+  }
+
+  /** Zero is the secret's own account. */
+  getSubAccountIndex(): number {
+    return Number(sessionStorage.getItem(`${this.chainId}/sub-account`));
+  }
+
+  setSubAccountIndex(index: number): void {
+    sessionStorage.setItem(`${this.chainId}/sub-account`, String(index));
+  }
+
+  endSession(): void {
+    for (const name of ["secret", "sub-account"]) sessionStorage.removeItem(`${this.chainId}/${name}`);
   }
 
   hasBackup(account: string): boolean {

@@ -64,6 +64,16 @@ export interface Withdrawal {
   isPaid: boolean;
 }
 
+/** Between two accounts of the chain. `amount` is negative for the sender. */
+export interface InternalTransfer {
+  readonly kind: "transfer";
+  readonly timeMs: number;
+  readonly amount: bigint;
+  readonly fee: bigint;
+}
+
+export type TransferRecord = Deposit | Withdrawal | InternalTransfer;
+
 export interface AccountRecord {
   resumeHeight?: bigint;
   checkpoint?: Uint8Array;
@@ -71,14 +81,15 @@ export interface AccountRecord {
   /** The lists are oldest first. */
   actions: ActionRecord[];
   orders: OrderRecord[];
-  transfers: (Deposit | Withdrawal)[];
+  transfers: TransferRecord[];
 }
 
 export const createRecord = (): AccountRecord => ({ isRegistered: false, actions: [], orders: [], transfers: [] });
 
 export const isPending = ({ state }: OrderRecord): boolean => state === "sent" || state === "preconfirmed";
 
-export function isInProgress(transfer: Deposit | Withdrawal): boolean {
+export function isInProgress(transfer: TransferRecord): boolean {
+  if (transfer.kind === "transfer") return false;
   if (transfer.kind === "withdrawal") return !transfer.isPaid;
   return transfer.state !== "credited" && transfer.state !== "failed" && transfer.state !== "untracked";
 }
@@ -117,6 +128,7 @@ function applyEvent(record: AccountRecord, event: TradingEvent, timeMs: number):
     if (deposit) deposit.state = "credited";
     else record.transfers.push({ kind: "deposit", timeMs, amount: event.amount, state: "credited" });
   }
+  if (event.kind === "transfer") record.transfers.push({ ...event, timeMs });
   if (event.kind === "orderAccepted") {
     const order = findOrder(record, event.order.clientOrderId) ?? addOrder(record, event.order, timeMs);
     [order.terms, order.state, order.reason] = [event.order, "open", undefined];

@@ -19,6 +19,7 @@ const tickIntervalMs = 250;
 const saveIntervalMs = 5000;
 const registrationIntervalMs = 5000;
 const reconnectDelayMs = 1000;
+const maxFailureCount = 8;
 
 export type PageOperation = Exclude<Operation, { kind: "placeOrder" }> | ({ kind: "placeOrder" } & OrderTerms);
 
@@ -40,14 +41,15 @@ export class AccountSession {
   snapshot: AccountSnapshot | undefined;
   /** Of the newest update that changed the balance. */
   settlementHeight = 0n;
-  /** Why the last connection failed. */
-  failure = "";
+  /** The last failure of each kind since the page was live, so that a dead validator does not hide what others say. */
+  readonly failures = new Map<string, string>();
   trader: Trader | undefined;
   /** Those of this tab that have no outcome yet. */
   readonly submissions = new Set<Submission>();
   onChange = (): void => {};
   onUpdate = (): void => {};
   private isConnected = false;
+  private readonly tradersClosedByPage = new WeakSet<Trader>();
   private nextRegistrationTimeMs = 0;
   private nextSaveTimeMs = 0;
   private lastClientOrderId = 0n;
@@ -61,7 +63,7 @@ export class AccountSession {
   ) {
     for (const action of this.record.actions) action.hasNotice ||= action.outcome === undefined;
     this.record.isRegistered ||= !("viewerKey" in keys);
-    store.onRelease = () => this.trader?.close();
+    store.onRelease = () => this.closeTrader("The account is open in another tab.");
   }
 
   get record(): AccountRecord {
@@ -92,6 +94,7 @@ export class AccountSession {
   /** Throws if it sends nothing. */
   submitOperation(operation: PageOperation, description: string): Submission {
     if (this.trader === undefined || !this.isLive) throw new Error("The page is not connected to a live chain.");
+    this.advanceRecord(); // A first connection has no resumeHeight yet.
     const [handle] = this.trader.submitBatch([operation], expiryBlocks);
     const submission: Submission = { operation, description, handle, startTimeMs: performance.now() };
     this.submissions.add(submission);
@@ -100,8 +103,12 @@ export class AccountSession {
   }
 
   async readSnapshot(): Promise<void> {
-    if (this.trader === undefined || !this.isConnected || !this.record.isRegistered) return;
-    this.snapshot = await this.trader.readAccount();
+    if (this.trader === undefined || !this.isConnected) return;
+    const { isRegistered } = this.record;
+    this.snapshot = await this.trader.readAccount().catch((error: unknown) => {
+      if (isRegistered) throw error;
+      return this.snapshot;
+    });
     this.onChange();
   }
 
@@ -127,7 +134,7 @@ export class AccountSession {
   private async runTrader(trader: Trader): Promise<void> {
     this.trader = trader;
     const closed = new Promise((resolve) => trader.on("status", ({ state }) => state === "closed" && resolve(state)));
-    trader.on("validatorFailure", ({ message }) => (this.failure = message));
+    trader.on("validatorFailure", ({ message }) => this.addFailure(message));
     trader.on("markets", ({ markets }) => {
       this.markets = markets;
       this.onChange();
@@ -149,9 +156,20 @@ export class AccountSession {
       await trader.readMarkets();
     } catch (error) {
       if (error instanceof TimeoutError) return;
-      this.failure = getErrorMessage(error);
-      if (!this.store.isReleased) records.skipMissedUpdates(this.record);
+      this.addFailure(getErrorMessage(error));
+      // The SDK closes itself only if it can never read the updates.
+      if (!this.tradersClosedByPage.has(trader)) records.skipMissedUpdates(this.record);
     }
+  }
+
+  private addFailure(message: string): void {
+    this.failures.set(message.replace(/^\S+:\d+: |\d/g, ""), message);
+    if (this.failures.size > maxFailureCount) this.failures.delete([...this.failures.keys()][0]);
+  }
+
+  private closeTrader(reason: string): void {
+    if (this.trader !== undefined) this.tradersClosedByPage.add(this.trader);
+    this.trader?.close(reason);
   }
 
   private advanceRecord(): void {
@@ -167,6 +185,7 @@ export class AccountSession {
       if (isResolved(submission)) this.submissions.delete(submission);
       else if (action !== undefined && nowMs - startTimeMs > noticeDelayMs) action.hasNotice = true;
     }
+    if (this.isLive) this.failures.clear();
     if (this.isLive && !this.record.isRegistered && nowMs >= this.nextRegistrationTimeMs) void this.registerAccount();
     if (this.isLive && nowMs >= this.nextSaveTimeMs) {
       this.nextSaveTimeMs = nowMs + saveIntervalMs;
@@ -247,9 +266,7 @@ export class AccountSession {
   private holdFrames(step: () => unknown): void {
     const write: Promise<void> = (this.pendingWrite ?? Promise.resolve())
       .then(step)
-      .catch((error: unknown) =>
-        this.trader?.close(`The browser could not store the action: ${getErrorMessage(error)}`),
-      )
+      .catch((error: unknown) => this.closeTrader(`The browser could not store it: ${getErrorMessage(error)}`))
       .then(() => {
         if (this.pendingWrite === write) this.pendingWrite = undefined;
       });

@@ -32,10 +32,10 @@ export function readCount(id: string, name: string, unit: Decimal = microUsd): b
   return count;
 }
 
-export function readInteger(id: string, name: string, maxValue: number): number {
+export function readInteger(id: string, name: string, minValue: number, maxValue: number): number {
   const value = Number(getValue(id));
-  if (/^\d+$/.test(getValue(id)) && value >= 1 && value <= maxValue) return value;
-  throw new Error(`The ${name} must be a whole number from 1 to ${maxValue}.`);
+  if (/^\d+$/.test(getValue(id)) && value >= minValue && value <= maxValue) return value;
+  throw new Error(`The ${name} must be a whole number from ${minValue} to ${maxValue}.`);
 }
 
 const busyMessageIds = new Set<string>();

@@ -2,10 +2,10 @@
 import { formatAccountId, generatePhrase } from "@tuvalo/sdk";
 
 import { createElement, getElement, getInput, onAction, onSubmit, setContent } from "../common/dom.js";
-import { derivePhrase, isKeyFile, openSecret } from "./account_keys.js";
+import { derivePhrase, isKeyFile, maxSubAccountIndex, openSecret } from "./account_keys.js";
 import type { SecretStore } from "./account_keys.js";
 import type { Config } from "./config.js";
-import { getDialog, getValue, runTask } from "./controls.js";
+import { getDialog, getValue, readInteger, runTask } from "./controls.js";
 import { chooseWallet, connectWallet, listProviders } from "./wallet.js";
 
 const checkedWordCount = 3;
@@ -99,13 +99,24 @@ export async function waitForSecret(config: Config, secrets: SecretStore): Promi
   return secret;
 }
 
-export function initializeAccountSettings(secrets: SecretStore, account: string, secret: string): void {
+export function initializeAccountSettings(secrets: SecretStore, secret: string): void {
+  const account = getAccount(secret);
+  const subAccountIndex = secrets.getSubAccountIndex();
   const render = () => {
     getElement("backup-notice").hidden = secrets.hasBackup(account);
     getElement("remove-saved").hidden = !secrets.listEncryptedAccounts().includes(account);
   };
   render();
-  setContent("account-id", account);
+  setContent("account-button", subAccountIndex === 0 ? "Account" : `Sub-account ${subAccountIndex}`);
+  getInput("sub-account").value = String(subAccountIndex);
+  onSubmit("sub-account-form", () =>
+    runTask("account-message", () => {
+      const index = readInteger("sub-account", "sub-account", 0, maxSubAccountIndex);
+      openSecret(secret, index);
+      secrets.setSubAccountIndex(index);
+      location.reload();
+    }),
+  );
   getElement("show-phrase").hidden = isKeyFile(secret);
   onAction("open-account", () => getDialog("account-settings").showModal());
   onAction("back-up", () =>
@@ -127,7 +138,7 @@ export function initializeAccountSettings(secrets: SecretStore, account: string,
     render();
   });
   onAction("sign-out", () => {
-    secrets.setSessionSecret(undefined);
+    secrets.endSession();
     location.reload();
   });
 }

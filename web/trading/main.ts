@@ -1,7 +1,7 @@
 import { formatAccountId } from "@tuvalo/sdk";
 
 import { showChainState } from "../common/chain_status.js";
-import { getElement, onAction } from "../common/dom.js";
+import { getElement, onAction, setContent } from "../common/dom.js";
 import { getErrorMessage } from "../common/format.js";
 import { openSecret, SecretStore } from "./account_keys.js";
 import { AccountSession } from "./account_session.js";
@@ -18,13 +18,14 @@ async function runPage(): Promise<void> {
   const secrets = new SecretStore(config.chainId);
   const secret = secrets.getSessionSecret() ?? (await waitForSecret(config, secrets));
   secrets.setSessionSecret(secret);
-  const keys = openSecret(secret);
+  const keys = openSecret(secret, secrets.getSubAccountIndex());
   const account = formatAccountId(keys.accountId);
-  initializeAccountSettings(secrets, account, secret);
+  setContent("account-id", account);
+  initializeAccountSettings(secrets, secret);
 
   showChainState("warning", "Waiting", "Another tab has this account open. Close it if this message stays.");
   const session = new AccountSession(config, keys, await RecordStore.open(`${config.chainId}/${account}`));
-  new Workspace(session).start();
+  new Workspace(session, (index) => formatAccountId(openSecret(secret, index).accountId)).start();
   await session.run();
   showChainState("warning", "In another tab", "");
   for (const dialog of document.querySelectorAll("dialog")) dialog.close();

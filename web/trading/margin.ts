@@ -19,7 +19,7 @@ export class MarginDialog {
     this.line = new SubmissionLine(session, "margin-message");
     onSubmit("leverage-form", () =>
       this.submit("leverage", () => {
-        const leverage = readInteger("leverage", "leverage", getMaxLeverage(this.parameters));
+        const leverage = readInteger("leverage", "leverage", 1, getMaxLeverage(this.parameters));
         return [{ kind: "setLeverage", market: this.marketId, leverage }, `A leverage of ${leverage}×`];
       }),
     );

@@ -91,7 +91,7 @@ export class StatementView {
         (entry) => (entry.kind === "fill" ? formatSize(entry.size, markets[entry.market].parameters) : ""),
         "number",
       ],
-      ["Fee", (entry) => (entry.kind === "fill" ? formatExactUsd(entry.fee) : ""), "number"],
+      ["Fee", (entry) => ("fee" in entry ? formatExactUsd(entry.fee) : ""), "number"],
       ["Amount", (entry) => createProfit(entry.amount), "number"],
       ["Balance", (entry) => formatUsd(entry.balance), "number"],
       ["Stealth address", (entry) => createHash(bytesToHex(entry.stealthAddress).slice(2)), "fill"],

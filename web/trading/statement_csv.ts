@@ -23,7 +23,7 @@ function formatRow(entry: StatementEntry, markets: readonly MarketParameters[]):
     fill?.side,
     fill && formatUnits(fill.price, markets[fill.market].tick),
     fill && formatUnits(fill.size, markets[fill.market].lot),
-    fill && formatUnits(fill.fee, microUsd),
+    "fee" in entry ? formatUnits(entry.fee, microUsd) : "",
     formatUnits(entry.amount, microUsd),
     formatUnits(entry.balance, microUsd),
     bytesToHex(entry.stealthAddress),

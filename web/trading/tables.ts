@@ -1,4 +1,5 @@
 // The account's figures, positions and orders.
+import { getFeeRates } from "@tuvalo/sdk";
 import type { MarketParameters } from "@tuvalo/sdk";
 
 import { createElement, createFacts, createSpan, isHovered, setContent, setTable } from "../common/dom.js";
@@ -57,7 +58,7 @@ function formatMargin({ mode, leverage, isolatedMargin }: Position): string {
   return `${formatName(mode)} ${leverage}×${mode === "isolated" ? `, ${formatUsd(isolatedMargin)}` : ""}`;
 }
 
-export function renderAccount(session: AccountSession): void {
+export function renderAccount(session: AccountSession, selectedMarket: MarketParameters): void {
   const { snapshot } = session;
   const positions = addParameters(
     session,
@@ -84,21 +85,26 @@ export function renderAccount(session: AccountSession): void {
     ["", (row) => createPositionButton("close", row, "Close…"), "number"],
   ];
   setTable("positions", columns, positions, snapshot ? "No open positions." : unreadText);
+  const opening = session.record.isRegistered
+    ? ""
+    : "Opening the account. A busy chain opens it with its first deposit. ";
   if (!snapshot) {
-    const text = session.record.isRegistered ? unreadText : "The account opens with its first deposit.";
-    setContent("account", createSpan("muted", text));
+    setContent("account", createSpan("muted", opening || unreadText));
     return;
   }
+  const { makerFeePpm, takerFeePpm } = getFeeRates(selectedMarket, snapshot.rollingVolume);
   const facts: [string, Node | string][] = [
     ["Equity", formatUsd(snapshot.equity)],
     ["Balance", formatUsd(snapshot.balance)],
     ["Available", formatUsd(snapshot.available)],
     ["Initial margin", formatUsd(snapshot.initialMargin)],
     ["Maintenance margin", formatUsd(snapshot.maintenanceMargin)],
+    ["Maker, taker fee", `${makerFeePpm / 10_000}%, ${takerFeePpm / 10_000}%`],
   ];
+  if (selectedMarket.feeTiers.length > 0) facts.push(["14-day volume", formatUsd(snapshot.rollingVolume)]);
   // It decides the liquidation of the cross positions, and is the equity unless a position is isolated.
   if (positions.some(({ mode }) => mode === "isolated")) facts.push(["Cross equity", formatUsd(snapshot.crossEquity)]);
-  setContent("account", createFacts(facts));
+  setContent("account", createSpan("muted", opening), createFacts(facts));
 }
 
 type OrderRow = { terms: OrderTerms; filledSize: bigint; parameters: MarketParameters };

@@ -1,5 +1,5 @@
 // The order ticket. It never retries: every order that it sends is a new one.
-import { formatUnits } from "@tuvalo/sdk";
+import { formatUnits, getFeeRates } from "@tuvalo/sdk";
 
 import { createFacts, createSpan, getElement, getInput, onAction, onSubmit, setContent } from "../common/dom.js";
 import { formatDecimal, formatName } from "../common/format.js";
@@ -122,7 +122,8 @@ export class Ticket {
       const terms = this.readTerms(0n);
       const worstPrice = figures.computeWorstPrice(terms, this.market);
       const notional = worstPrice * terms.size * parameters.tickLotValue;
-      const feePpm = terms.timeInForce === "post_only" ? parameters.makerFeePpm : parameters.takerFeePpm;
+      const rates = getFeeRates(parameters, this.session.snapshot?.rollingVolume ?? 0n);
+      const feePpm = terms.timeInForce === "post_only" ? rates.makerFeePpm : rates.takerFeePpm;
       price = figures.formatPrice(worstPrice, parameters);
       [value, fee] = [figures.formatUsd(notional), figures.formatExactUsd(figures.computeFee(notional, feePpm))];
     } catch {

@@ -14,12 +14,13 @@ import {
 } from "../common/dom.js";
 import type { Column } from "../common/dom.js";
 import { formatDateTime, formatName } from "../common/format.js";
+import { maxSubAccountIndex } from "./account_keys.js";
 import { isInProgress } from "./account_record.js";
-import type { Deposit, Withdrawal } from "./account_record.js";
+import type { Deposit, TransferRecord, Withdrawal } from "./account_record.js";
 import type { AccountSession, PageOperation } from "./account_session.js";
 import { BridgeContract, getRecipient } from "./bridge_contract.js";
 import type { WithdrawalReport } from "./bridge_contract.js";
-import { getDialog, getValue, readCount, runTask } from "./controls.js";
+import { getDialog, getValue, readCount, readInteger, runTask } from "./controls.js";
 import { formatExactUsd } from "./figures.js";
 import { listUnconfirmedActions } from "./outcomes.js";
 import { SubmissionLine } from "./submission_line.js";
@@ -50,17 +51,27 @@ function describeWithdrawal({ isPaid }: Withdrawal, report: WithdrawalReport | u
   return [`2 of 4: safety delay${endTime > 0 ? ` until ${formatDateTime(endTime).slice(11)}` : ""}`, "warning"];
 }
 
+function describeReference(row: TransferRecord): string {
+  if (row.kind === "withdrawal") return `${row.id.slice(2)} to ${getRecipient(row)}`;
+  return row.kind === "deposit" ? (row.transactionHash ?? "") : "";
+}
+
 export class Transfers {
   private readonly contract: BridgeContract;
   private readonly withdrawalLine: SubmissionLine;
+  private readonly transferLine: SubmissionLine;
   private readonly reports = new WeakMap<Withdrawal, WithdrawalReport>();
   private relayFee: bigint | undefined;
   private tokenBalance: bigint | undefined;
 
-  constructor(private readonly session: AccountSession) {
+  constructor(
+    private readonly session: AccountSession,
+    private readonly getSubAccount: (index: number) => string,
+  ) {
     const { bridge } = session.config;
     this.contract = new BridgeContract(session.config);
     this.withdrawalLine = new SubmissionLine(session, "withdrawal-message");
+    this.transferLine = new SubmissionLine(session, "transfer-message");
     getElement("faucet").hidden = bridge.devnetRpcUrl === undefined;
     onAction("open-transfers", () => getDialog("transfers").showModal());
     onAction("mint", () =>
@@ -80,6 +91,9 @@ export class Transfers {
     );
     onSubmit("withdrawal-form", () => {
       if (this.withdrawalLine.submit(() => this.prepareWithdrawal())) getInput("withdrawal-amount").value = "";
+    });
+    onSubmit("transfer-form", () => {
+      if (this.transferLine.submit(() => this.prepareTransfer())) getInput("transfer-amount").value = "";
     });
     onAction("redeem", ({ id }) =>
       runTask("deposit-message", async (report) => {
@@ -118,21 +132,12 @@ export class Transfers {
     );
     getInput("deposit").disabled = !isLive;
     getInput("withdraw").disabled = !isLive || this.withdrawalLine.isSending;
+    getInput("transfer").disabled = !isLive || this.transferLine.isSending;
     this.withdrawalLine.render();
-    const columns: Column<Deposit | Withdrawal>[] = [
+    this.transferLine.render();
+    const columns: Column<TransferRecord>[] = [
       ["Seen, UTC", ({ timeMs }) => formatDateTime(timeMs).slice(5), "muted"],
-      [
-        "Transfer",
-        (row) =>
-          createElement(
-            "span",
-            {
-              title:
-                row.kind === "deposit" ? (row.transactionHash ?? "") : `${row.id.slice(2)} to ${getRecipient(row)}`,
-            },
-            formatName(row.kind),
-          ),
-      ],
+      ["Kind", (row) => createElement("span", { title: describeReference(row) }, formatName(row.kind))],
       ["USD", ({ amount }) => formatExactUsd(amount), "number"],
       ["Progress", (row) => this.createProgress(row)],
       ["", (row) => this.createControl(row)],
@@ -140,13 +145,18 @@ export class Transfers {
     setTable("transfer-list", columns, record.transfers.toReversed(), "This browser has seen no transfers yet.");
   }
 
-  private createProgress(row: Deposit | Withdrawal): HTMLElement {
+  private createProgress(row: TransferRecord): HTMLElement {
+    if (row.kind === "transfer") {
+      const fee = row.fee > 0n ? `, after an activation fee of ${formatExactUsd(row.fee)}` : "";
+      return createSpan("badge good", row.amount < 0n ? "Sent" : `Received${fee}`);
+    }
     const [label, className] =
       row.kind === "deposit" ? depositProgress[row.state] : describeWithdrawal(row, this.reports.get(row));
     return createSpan(`badge ${className}`, label);
   }
 
-  private createControl(row: Deposit | Withdrawal): HTMLElement | string {
+  private createControl(row: TransferRecord): HTMLElement | string {
+    if (row.kind === "transfer") return "";
     if (row.kind === "deposit") {
       const attributes = { class: "link", "data-action": "stop-tracking", "data-time": row.timeMs };
       return row.state === "signing" || row.state === "sent"
@@ -157,17 +167,33 @@ export class Transfers {
     return !row.isPaid && this.reports.get(row)?.call_data ? createElement("button", attributes, "Redeem") : "";
   }
 
+  private readAmount(kind: "withdraw" | "transfer", name: string): bigint {
+    if (listUnconfirmedActions(this.session, kind).length > 0)
+      throw new Error(`An earlier ${name} has a notice at the top of the page. Read and dismiss it first.`);
+    const amount = readCount(`${name}-amount`, "amount");
+    const withdrawable = this.session.snapshot?.withdrawable ?? amount;
+    if (amount > withdrawable) throw new Error(`You can ${kind} up to ${formatExactUsd(withdrawable)} USD.`);
+    return amount;
+  }
+
+  private prepareTransfer(): [PageOperation, string] {
+    const amount = this.readAmount("transfer", "transfer");
+    const text = getValue("transfer-recipient");
+    const isIndex = /^\d+$/.test(text);
+    const recipient = isIndex
+      ? this.getSubAccount(readInteger("transfer-recipient", "sub-account", 0, maxSubAccountIndex))
+      : text;
+    const description = `The transfer of ${formatExactUsd(amount)} USD to ${isIndex ? "sub-account " : ""}${text}`;
+    return [{ kind: "transfer", amount, recipient }, description];
+  }
+
   private prepareWithdrawal(): [PageOperation, string] {
-    if (listUnconfirmedActions(this.session, "withdraw").length > 0)
-      throw new Error("An earlier withdrawal has a notice at the top of the page. Read and dismiss it first.");
-    const amount = readCount("withdrawal-amount", "amount");
+    const amount = this.readAmount("withdraw", "withdrawal");
     const address = getValue("withdrawal-destination");
     if (!isAddress(address))
       throw new Error("The address is mistyped: it is not 0x and 40 digits with the right capitals.");
     if ([zeroAddress, this.session.config.bridge.contract].some((other: Address) => isAddressEqual(other, address)))
       throw new Error("Tokens sent to that address would be lost.");
-    const withdrawable = this.session.snapshot?.withdrawable ?? amount;
-    if (amount > withdrawable) throw new Error(`You can withdraw up to ${formatExactUsd(withdrawable)} USD.`);
     const description = `The withdrawal of ${formatExactUsd(amount)} USD to ${address}`;
     return [{ kind: "withdraw", amount, destination: hexToBytes(pad(address)) }, description];
   }
@@ -188,13 +214,13 @@ export class Transfers {
     this.tokenBalance = client && address && (await this.contract.readTokenBalance({ client, address }));
   }
 
-  private async updateTransfer(client: EvmClient | undefined, transfer: Deposit | Withdrawal): Promise<void> {
+  private async updateTransfer(client: EvmClient | undefined, transfer: TransferRecord): Promise<void> {
     if (transfer.kind === "deposit") {
       const progress = client && (await this.contract.readDepositProgress(client, this.session, transfer));
       // The chain may have credited it meanwhile.
       if (!isInProgress(transfer) || (progress?.state ?? transfer.state) === transfer.state) return;
       Object.assign(transfer, progress);
-    } else {
+    } else if (transfer.kind === "withdrawal") {
       const report = await this.contract.fetchReport(transfer);
       if (report !== undefined) this.reports.set(transfer, report);
       if (client === undefined || !(await this.contract.isPaid(client, transfer))) return;

@@ -33,12 +33,16 @@ export class Workspace {
   private readonly statement: StatementView;
   private readonly transfers: Transfers;
 
-  constructor(private readonly session: AccountSession) {
+  /** `getSubAccount` returns the id's text for an index. */
+  constructor(
+    private readonly session: AccountSession,
+    getSubAccount: (index: number) => string,
+  ) {
     this.ticket = new Ticket(session);
     this.margin = new MarginDialog(session);
     this.openOrders = new OpenOrders(session);
     this.statement = new StatementView(session);
-    this.transfers = new Transfers(session);
+    this.transfers = new Transfers(session, getSubAccount);
   }
 
   start(): void {
@@ -105,7 +109,7 @@ export class Workspace {
     this.ticket.selectMarket(marketId);
     this.ticket.render();
     this.margin.render(marketId);
-    renderAccount(session);
+    renderAccount(session, session.markets[marketId].parameters);
     this.openOrders.renderLabel();
     const tab = getChoice("tabs");
     if (tab === "orders") renderRecentOrders(session);
@@ -114,7 +118,7 @@ export class Workspace {
   }
 
   private renderStatus(): void {
-    const { trader, isLive, failure } = this.session;
+    const { trader, isLive, failures } = this.session;
     const { state, height = 0n, ageMs = 0 } = trader?.getStatus() ?? {};
     const block = `${formatDecimal(String(height))}, ${Number.isFinite(ageMs) ? formatDuration(ageMs) : "some time"} ago`;
     setContent("finality", height > 0n ? `Verified block ${block}` : "");
@@ -123,7 +127,7 @@ export class Workspace {
       return;
     }
     if (state !== "stalled" || height === 0n) {
-      showChainState("warning", "Connecting", `No validator serves the page yet. ${failure}`);
+      showChainState("warning", "Connecting", `No validator serves the page yet. ${[...failures.values()].join("; ")}`);
       return;
     }
     const explanation =

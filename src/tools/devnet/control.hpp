@@ -25,7 +25,7 @@ struct StartOptions {
   bool is_rejoining = false;
   Lifetime lifetime = Lifetime::detached;
   std::optional<BridgeOptions> bridge;  // If set, bring_up() creates the bridges.
-  bool has_page = false;  // With `bridge`, it also starts what the trading page needs.
+  bool has_page = false;                // With `bridge`, it also starts what the trading page needs.
 };
 
 // Starts the selected nodes that are not running, and does not wait for them.

@@ -86,12 +86,12 @@ std::vector<protocol::AccountOperation> make_quotes(const trace::TraceHeader& he
     for (const int distance_bps : quote_distances_bps) {
       const int64_t distance = std::max<int64_t>(price * distance_bps / 10'000, 1);
       for (const protocol::Side side : {protocol::Side::buy, protocol::Side::sell}) {
-        quotes.emplace_back(
-            protocol::PlaceOrder{.client_order_id = quotes.size() + 1,
-                                 .market = static_cast<protocol::MarketId>(index),
-                                 .side = side,
-                                 .price = protocol::Price(side == protocol::Side::buy ? price - distance : price + distance),
-                                 .size = protocol::Size(size)});
+        quotes.emplace_back(protocol::PlaceOrder{
+            .client_order_id = quotes.size() + 1,
+            .market = static_cast<protocol::MarketId>(index),
+            .side = side,
+            .price = protocol::Price(side == protocol::Side::buy ? price - distance : price + distance),
+            .size = protocol::Size(size)});
       }
     }
   }
@@ -111,7 +111,8 @@ Result<> place_quotes(const Devnet& devnet) {
     return !progress || is_saved();
   });
   if (is_saved()) return {};
-  return make_error("cannot place the page's quotes: {}", progress ? get_name(progress->state) : progress.error().message);
+  return make_error("cannot place the page's quotes: {}",
+                    progress ? get_name(progress->state) : progress.error().message);
 }
 
 Result<> wait_until_listening(const Path& directory, const std::string& url) {
@@ -152,7 +153,8 @@ Result<> create_page(const Devnet& devnet, std::optional<uint16_t> base_port) {
     settings.port = TUVALO_TRY(reserve_ports(2, devnet.directory));
   }
   std::error_code error;
-  for (const Path& directory : {get_page_directory(devnet), get_relay_directory(devnet)}) create_directory(directory, error);
+  for (const Path& directory : {get_page_directory(devnet), get_relay_directory(devnet)})
+    create_directory(directory, error);
   TUVALO_TRY(launch::create_text_file(get_settings_path(devnet),
                                       launch::format_toml([&](auto& schema) { bind_settings(schema, settings); })));
   TUVALO_TRY(start_page(devnet));
@@ -193,8 +195,9 @@ Result<> serve_page(const Devnet& devnet) {
   const std::string config = TUVALO_TRY(format_page_config(devnet, *settings));
   net::ShutdownSignal shutdown;
   const auto server = TUVALO_TRY(net::start_http_server(
-      {.address = {loopback_host, settings->port}},
-      [&](const auto& request, const auto& responder) { responder->reply(find_page_file(*settings, config, request.path)); }));
+      {.address = {loopback_host, settings->port}}, [&](const auto& request, const auto& responder) {
+        responder->reply(find_page_file(*settings, config, request.path));
+      }));
   shutdown.wait();
   return {};
 }

@@ -113,7 +113,8 @@ class Dispatcher {
       TUVALO_TRY(check_known_parameters(TUVALO_TRY(Parameters::parse_request(request)), {}));
       return accept_websocket(responder, make_websocket_api_handlers(router_, streams_.get_socket_table(), clock_));
     }
-    net::HttpResponse response = make_response(make_api_error(ErrorCode::unsupported, "The gateway has no such endpoint."));
+    net::HttpResponse response =
+        make_response(make_api_error(ErrorCode::unsupported, "The gateway has no such endpoint."));
     response.status = 404;
     responder.reply(std::move(response));
     return {};
