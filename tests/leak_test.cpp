@@ -31,7 +31,7 @@ constexpr protocol::Size order_size{23'918'267};
 constexpr protocol::ClientOrderId first_order_id = 0x5EC2E7'1D'9A4B'3C71;
 constexpr Money deposit_amount{918'273'645'546'373};
 constexpr Money withdrawal_amount{7'364'918'253'647};
-constexpr Money transfer_amount{291'837'465'519};
+constexpr Money transfer_amount{5'291'837'465'519};
 
 using Sources = std::map<std::string, std::string>;  // name to contents
 
