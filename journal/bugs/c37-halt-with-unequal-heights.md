@@ -1,4 +1,4 @@
-# C37 (partly open): no account could be read in a halt that left one validator ahead
+# C37: no account could be read in a halt that left one validator ahead
 
 **Found by** an independent tester (a model).
 
@@ -44,4 +44,10 @@ In a fourth run, on three cores shared with 21 other validators, most timed out,
 
 **Tests.** `HeartbeatTest.AFirstReadSucceedsInAHaltWithOneValidatorLeft`, and "with one validator left, a first read is proven" in `sdk-reads.test.js`.
 
-**Still open** for more orders and for the used ids. The test that is expected to fail is now `KnownIssueC37AFirstReadOfManyOrdersFailsInAHaltWithOneValidatorLeft`.
+That left more orders and the used ids.
+
+## Fourth attempt
+
+Heartbeats commit to [pages](../decisions/list-pages.md) of both lists, and the reads by votes are gone.
+
+**Tests.** `FaultyValidatorTest.AFirstReadOfManyOrdersSucceedsInAHaltWithOneValidatorLeft`, and "a first read of many orders is proven" in `sdk-reads.test.js`.

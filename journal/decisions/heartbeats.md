@@ -26,9 +26,9 @@ Where this differs from [the paper design](protocol-version-4-formats.md):
 Rejected: a root that validators sign apart from the result. It would be off the path to finality, but needs a gossip protocol and a second
 certificate, and a validator that restarts alone in a halt would have no proof.
 
-### What still needs a third of stake
+### What still needed a third of stake
 
-The plan was to delete the reads by votes. They remain for unregistered accounts, more than 128 open orders, and used ids:
+[Pages](list-pages.md) later removed this. The plan was to delete the reads by votes. At first they remained for unregistered accounts, more than 128 open orders, and used ids:
 
 - An account may hold 131,072 orders and 16,384 runs of used ids. Hashing the runs takes about 0.2 ms (estimated), so 5,000 active gateways would cost each validator a core.
 - A cache by update height is right only if nothing changes without an update, and a mistake there is a result mismatch.

@@ -153,6 +153,8 @@ export class AccountClient implements SessionHandler {
       // Those before the login's reply belong to no link yet.
       if (message.kind === "provenHeartbeats" && this.session.link !== undefined)
         this.raiseUpdateHeight(this.updateChecker.addHeartbeats(message));
+      if ((message.kind === "provenUpdates" || message.kind === "provenHeartbeats") && this.session.link !== undefined)
+        this.updateChecker.checkPush(message.certificate.header.timeMs);
       if (message.kind === "status" && this.session.link !== undefined) this.updateChecker.checkStatus(message);
       if ((message.kind === "provenHeartbeats" || message.kind === "status") && message.certificate !== undefined)
         this.checkMarkets(message.certificate);
@@ -174,7 +176,7 @@ export class AccountClient implements SessionHandler {
       void this.fetchUpdates(link);
     }
     // A direct client wants the sooner answer. In a stall no heartbeat comes.
-    const needsStatements = !this.updateChecker.hasHeartbeats || this.sender.isDirect || this.session.isStalled;
+    const needsStatements = !this.updateChecker.heartbeats.isRegistered || this.sender.isDirect || this.session.isStalled;
     if (needsStatements && !this.isProvingDrop && !this.tracker.hasGap && this.tracker.hasOrderExpiredAt(head.height))
       void this.proveDrop();
     if (link !== undefined) this.updateChecker.onTick();
@@ -255,6 +257,7 @@ export class AccountClient implements SessionHandler {
     for (const update of proven.updates) {
       if (!equalBytes(update.account, this.context.signer.accountId)) continue;
       this.raiseUpdateHeight(update.height);
+      if (update.isRegistered) this.updateChecker.markRegistered(update.previousHeight || update.height);
       if (this.tracker.addUpdate(update, proven.certificate.header.timeMs)) this.listener.onUpdate(update);
     }
   }
@@ -348,7 +351,7 @@ export class AccountClient implements SessionHandler {
     const timeoutMs = this.session.scaleTimeout(requestTimeoutMs);
     const proof = await this.dropProver.proveLatestUpdate(height, this.tracker.deliveredHeight, timeoutMs);
     if (proof === undefined) await sleep(retryDelayMs);
-    else this.tracker.addDropProof(height, proof.updateHeight, proof.mayBeUnregistered);
+    else this.updateChecker.addDropProof(height, proof.updateHeight);
     this.isProvingDrop = false;
   }
 }

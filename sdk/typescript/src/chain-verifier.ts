@@ -8,16 +8,18 @@ import { computeTaggedHash } from "./crypto/hash.js";
 import { computeMerkleRoot, verifyMerklePath, verifyMerkleProof } from "./crypto/merkle.js";
 import { VerifyingKey } from "./crypto/schnorr.js";
 import { UnknownEpochError, UnsupportedVersionError, VerificationError } from "./errors.js";
+import { PageChain } from "./page-chain.js";
 import { EpochProof, Genesis, ResultStatement } from "./schema/chain.js";
 import type { EpochPublicKeys, ResultCertificate, ValidatorInfo } from "./schema/chain.js";
 import { DropStatement, LeaderPromise, protocolVersion } from "./schema/messages.js";
-import type { Preconfirmation, MessageOf, ProvenHeartbeats, ProvenMarkets, ProvenUpdates } from "./schema/messages.js";
-import { AccountView, MarketViews } from "./schema/trading.js";
-import type { MarketsSnapshot } from "./schema/trading.js";
+import type { Preconfirmation, ProvenAccount, ProvenHeartbeats, ProvenMarkets, ProvenUpdates } from "./schema/messages.js";
+import { AccountView, ListPage, MarketViews } from "./schema/trading.js";
+import type { AccountSnapshot, MarketsSnapshot } from "./schema/trading.js";
 
 const maxCachedKeyCount = 256;
 // An epoch ends a few blocks after the result in the next one's proof, and no validator votes far ahead of execution.
 const maxEpochEndBlocks = 512n;
+const maxProvenPageCount = 1024;
 const maxCheckpointProofCount = 4;
 // It bounds the memory for the skipped epochs.
 const maxCheckpointEpoch = 10_000_000;
@@ -175,17 +177,28 @@ export class ChainVerifier {
     this.verifyCertificate(certificate);
   }
 
-  /** Returns the one heartbeat, which commits to `view`. */
-  verifyAccount({ proof, view }: MessageOf<"proofReply">): ProvenHeartbeats["heartbeats"][number] {
-    this.verifyHeartbeats(proof);
-    const [heartbeat, ...others] = proof.heartbeats;
+  /** The lists of the result are empty if there are no `pages`. */
+  verifyAccount(account: Uint8Array, { proofs, view, pages }: ProvenAccount): AccountSnapshot {
+    if (proofs.length !== Math.max(pages.length, 1) || proofs.length > maxProvenPageCount)
+      throw new VerificationError(`an account has ${proofs.length} heartbeats and ${pages.length} pages`);
     const viewHash = computeTaggedHash("tuvalo/account-view", encode(AccountView, view));
-    if (heartbeat === undefined || others.length > 0 || !equalBytes(heartbeat.viewHash, viewHash)) {
-      throw new VerificationError(
-        `the account does not match its heartbeat of height ${proof.certificate.header.height}`,
-      );
+    const chain = new PageChain();
+    let height = 0n;
+    for (const [index, proof] of proofs.entries()) {
+      this.verifyHeartbeats(proof);
+      height = proof.certificate.header.height;
+      const [heartbeat, ...others] = proof.heartbeats;
+      if (heartbeat === undefined || others.length > 0 || !equalBytes(heartbeat.account, account))
+        throw new VerificationError(`the heartbeat of height ${height} does not match the read`);
+      const page = pages[index];
+      if (
+        (index === proofs.length - 1 && !equalBytes(heartbeat.viewHash, viewHash)) ||
+        (page !== undefined && !equalBytes(heartbeat.pageHash, computeTaggedHash("tuvalo/list-page", page)))
+      )
+        throw new VerificationError(`the account does not match its heartbeat of height ${height}`);
+      if (page !== undefined) chain.addPage(height, heartbeat.updateHeight, decode(ListPage, page));
     }
-    return heartbeat;
+    return { height, ...view, ...chain.lists };
   }
 
   verifyMarkets({ certificate, parameters, statuses }: ProvenMarkets): MarketsSnapshot {

@@ -20,34 +20,32 @@ export class DropProver {
 
   /**
    * Returns the height of the account's latest update up to `height`, as soon as more than a third of stake has signed
-   * the same one, or nothing if too few `validators` answer. Every height up to `deliveredHeight` counts as the same.
+   * the same one, or nothing if too few `validators` answer. Every height from 1 to `deliveredHeight` counts as the same. 0 means that the account is not registered.
    */
   proveLatestUpdate(
     height: bigint,
     deliveredHeight: bigint,
     timeoutMs: number,
     validators = this.context.verifier.getCommittee().validators,
-  ): Promise<{ updateHeight: bigint; signers: ReadonlySet<number>; mayBeUnregistered: boolean } | undefined> {
+  ): Promise<{ updateHeight: bigint; signers: ReadonlySet<number> } | undefined> {
     const committee = this.context.verifier.getCommittee();
     const signersByHeight = new Map<bigint, Set<number>>();
     const timedOutValidators = new Set<number>();
     const { timeoutFactor } = this;
     const startMs = performance.now();
-    let mayBeUnregistered = false;
     let isProven = false;
     return new Promise((resolve) => {
       const requests = validators.map(async (validator) => {
         const stated = await this.requestStatement(validator, committee.epoch, height, timeoutFactor * timeoutMs);
         if (stated instanceof TimeoutError) timedOutValidators.add(validator.index);
         if (typeof stated !== "bigint") return;
-        mayBeUnregistered ||= stated === 0n;
-        const updateHeight = stated > deliveredHeight ? stated : deliveredHeight;
+        const updateHeight = stated === 0n || stated > deliveredHeight ? stated : deliveredHeight;
         const signers = (signersByHeight.get(updateHeight) ?? new Set<number>()).add(validator.index);
         signersByHeight.set(updateHeight, signers);
         if (isProven || !committee.exceedsThirds(signers, 1)) return;
         isProven = true;
         if (performance.now() - startMs < timeoutMs) this.timeoutFactor = 1;
-        resolve({ updateHeight, signers, mayBeUnregistered });
+        resolve({ updateHeight, signers });
       });
       void Promise.all(requests).then(() => {
         if (!isProven && committee.exceedsThirds(timedOutValidators, 1))

@@ -25,8 +25,6 @@ const idleAgeSampleIntervalMs = 4000;
 // Above this age of a pushed result, the validator must state it.
 const maxUnsampledAgeMs = 1000;
 const minAgeSampleIntervalMs = 300;
-// A validator that states higher ages counts as stalled. One that only pushes old results would never be left.
-const maxPushedAgeMs = 2000;
 const probeTimeoutMs = 60;
 // Refusals are not signed, so a validator that gives nothing else is left.
 const maxRefusalStreakMs = 1000;
@@ -225,6 +223,7 @@ export class Session {
       await link.logIn(this.scaleTimeout(connectTimeoutMs));
       if (link.isClosed || this.head.height === 0n) throw new Error("no result was certified");
       this.roundTripMs = this.activeTimeMs - loginStartMs;
+      if (this.connectedAtMs > 0) this.lagMonitor.onMove(Number(this.head.timeMs), performance.now());
       this.connectedAtMs = performance.now();
       this.probeTimeMs = this.delayStartMs = undefined;
       this.answers = new AnswerMonitor();
@@ -293,7 +292,7 @@ export class Session {
         this.link?.close(new TimeoutError(`it gives an age of ${status.ageMs} ms for a new block`));
       }
     }
-    this.checkLag(this.head.getAgeMs(performance.now()));
+    this.checkLag(link);
   }
 
   private checkPushedHead(link: ValidatorLink, ageSampleIntervalMs: number): void {
@@ -301,13 +300,17 @@ export class Session {
     const intervalMs = ageMs > maxUnsampledAgeMs ? minAgeSampleIntervalMs : ageSampleIntervalMs;
     if (this.head.extrapolationMs >= intervalMs && !link.awaitsStatus)
       link.sendMessage({ kind: "statusRequest", knownHeight: 0n });
-    this.checkLag(Math.min(ageMs, maxPushedAgeMs));
+    this.checkLag(link);
   }
 
-  private checkLag(ageMs: number): void {
+  private checkLag(link: ValidatorLink): void {
     const { height, timeMs } = this.head;
-    if (height > 0n && this.lagMonitor.detectLag(Number(timeMs), ageMs, performance.now()))
-      throw new Error(`its newest block, of height ${height}, is well over ${ageMs} ms old by the client's clock`);
+    const nowMs = performance.now();
+    const ageMs = this.head.getAgeMs(nowMs);
+    // It backs off from the second timeout, since a client that is itself too slow sees a lag at every validator.
+    this.lagMonitor.confirmationDelayMs = 0.3 * connectTimeoutMs * Math.max(2, this.timeoutFactor);
+    if (height === 0n || !this.lagMonitor.detectLag(Number(timeMs), ageMs, nowMs)) return;
+    link.close(new TimeoutError(`it shows no recent block: height ${height} is too old by the client's clock, and has the age ${ageMs} ms`));
   }
 
   private updateSynchronization(link: ValidatorLink): void {
@@ -370,6 +373,8 @@ export class Session {
     }
     this.delayStartMs = link.replyDelayMs > maxResultLagMs ? (this.delayStartMs ?? this.activeTimeMs) : undefined;
     checkTimeout(this.delayStartMs, progressTimeoutMs, "timely status");
+    // The validator chooses when it sends, so the ticks drive this check too. Results queue behind a long reply.
+    if (performance.now() - this.transferAtMs > stallAgeMs) this.checkLag(link);
     checkStreak(this.answers.refusalStreakMs, maxRefusalStreakMs, "refused");
     checkStreak(this.answers.dropStreakMs, maxDropStreakMs, "dropped");
     if (this.probeTimeMs !== undefined) return;

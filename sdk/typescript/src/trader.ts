@@ -33,7 +33,6 @@ import { promisePaths } from "./order-sender.js";
 import type { PromisePath } from "./order-sender.js";
 import { Order } from "./order.js";
 import type { OrderHandle } from "./order.js";
-import { RequestOffsets } from "./request-offsets.js";
 import type { Genesis } from "./schema/chain.js";
 import type { AccountSnapshot, AccountUpdate, MarketsSnapshot, PlaceOrder } from "./schema/trading.js";
 import { SnapshotRead } from "./snapshot-read.js";
@@ -212,17 +211,13 @@ export class Trader extends EventEmitter<TraderEvents> {
       onTick: () => this.reportState(),
     });
     const { session, witnesses } = this.client;
-    const offsets = new RequestOffsets();
     this.readContext = {
       verifier,
       account: signer.accountId,
       session,
       witnesses,
-      offsets,
       relay: new CertificateRelay(this.context.verifier),
-      slowHolders: new Set(),
-      confirmedEncodings: new Map(),
-      lastConfirmers: undefined,
+      lastProver: undefined,
       lastReadHeight: 0n,
       lastAccountHeight: 0n,
       firstReadHeight: undefined,
@@ -346,7 +341,7 @@ export class Trader extends EventEmitter<TraderEvents> {
 
   /**
    * One validator proves the account's newest heartbeat, which is of its latest update or later, and values it at marks
-   * of the last 0.9 s. Where no heartbeat serves, more than a third of stake has given the answer.
+   * of the last 0.9 s.
    */
   @checked({})
   readAccount(): Promise<AccountSnapshot> {
@@ -359,7 +354,7 @@ export class Trader extends EventEmitter<TraderEvents> {
     return this.readSnapshot("summary");
   }
 
-  /** Like `readAccount`, with `usedIdRuns`. It always needs more than a third of stake. */
+  /** Like `readAccount`, with `usedIdRuns`. */
   @checked({})
   readAccountWithUsedIds(): Promise<AccountSnapshot> {
     return this.readSnapshot("usedIds");
@@ -411,8 +406,7 @@ export class Trader extends EventEmitter<TraderEvents> {
       const answer = await read.runRound();
       if (answer !== undefined) return answer;
       if (read.isOverQuota) throw new Error("over_quota");
-      const cause = read.hasVotes ? "more than a third of stake did not confirm" : "no validator proved";
-      throw new Error(`${cause} an answer at height ${read.minHeight} or above; ${this.describeStatus()}`);
+      throw new Error(`no validator proved an answer at height ${read.minHeight} or above; ${this.describeStatus()}`);
     };
     const getExtensionMs = () => Math.min(read?.transferMs ?? 0, maxReadExtensionMs);
     const result = await this.useLink(`reading the ${name}`, runRound, getExtensionMs, runRound);

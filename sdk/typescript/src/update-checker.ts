@@ -5,21 +5,22 @@ import { equalBytes } from "@noble/curves/utils.js";
 import type { ChainVerifier } from "./chain-verifier.js";
 import type { DropProver } from "./drop-prover.js";
 import { VerificationError } from "./errors.js";
+import { HeartbeatMonitor } from "./heartbeat-monitor.js";
 import type { OrderTracker } from "./order-tracker.js";
 import type { ResultCertificate, ValidatorInfo } from "./schema/chain.js";
 import type { MessageOf, ProvenHeartbeats } from "./schema/messages.js";
-import { heartbeatPeriodMs, isHeartbeatSuperseded } from "./schema/trading.js";
 import type { Session } from "./session.js";
 import type { WitnessLinks } from "./witness-links.js";
 
 const checkIntervalMs = 2000;
 const requestTimeoutMs = 1000;
+// In block time. A reply to `updatesRequest` can be a little ahead of the pushes.
+const maxPushDelayMs = 300n;
 
 export class UpdateChecker {
-  /** One has come, so the account is registered. */
-  hasHeartbeats = false;
-  /** The block time of the last one on the current link, or of a status after its login. */
-  private heartbeatTimeMs: bigint | undefined;
+  readonly heartbeats = new HeartbeatMonitor();
+  /** The block time of the last push. */
+  private pushTimeMs = 0n;
   private nextCheckTimeMs = performance.now() + checkIntervalMs;
   /** Those that gave the last proof. They are asked first. */
   private signers: ReadonlySet<number> = new Set();
@@ -37,7 +38,8 @@ export class UpdateChecker {
 
   /** A new link needs a heartbeat period to cover the account. */
   onReady(): void {
-    this.heartbeatTimeMs = undefined;
+    this.heartbeats.onLogout();
+    this.requestStatus();
     if (this.nextCheckTimeMs !== Infinity) this.nextCheckTimeMs = performance.now() + checkIntervalMs;
   }
 
@@ -47,8 +49,7 @@ export class UpdateChecker {
     const heartbeat = proven.heartbeats.find(({ account }) => equalBytes(account, this.account));
     if (heartbeat === undefined) return 0n;
     const { height, timeMs } = proven.certificate.header;
-    this.hasHeartbeats = true;
-    if (timeMs > (this.heartbeatTimeMs ?? 0n)) this.heartbeatTimeMs = timeMs;
+    this.heartbeats.onHeartbeat(height, timeMs);
     this.tracker.addDropProof(height, heartbeat.updateHeight);
     return heartbeat.updateHeight;
   }
@@ -56,19 +57,44 @@ export class UpdateChecker {
   /** A validator pushes a block's heartbeats before any later message, so its status shows whether it owes one. */
   checkStatus({ height }: MessageOf<"status">): void {
     const { head } = this.session;
-    // A registered account is owed one within a period of its login.
-    if (this.hasHeartbeats && height === head.height) this.heartbeatTimeMs ??= head.timeMs;
-    if (height < head.height || this.heartbeatTimeMs === undefined) return;
-    if (isHeartbeatSuperseded(this.heartbeatTimeMs, head.timeMs))
-      throw new Error(`it has withheld a heartbeat up to height ${height}`);
+    if (height === head.height) this.heartbeats.onStatus(height, head.timeMs);
+    if (height >= head.height) this.checkHeartbeats(head.timeMs);
+  }
+
+  /** The validator has pushed the verified block of `timeMs`, and so owes the heartbeats of its previous push. */
+  checkPush(timeMs: bigint): void {
+    if (timeMs <= this.pushTimeMs) return;
+    const previousTimeMs = this.pushTimeMs;
+    this.pushTimeMs = timeMs;
+    this.checkHeartbeats(previousTimeMs - maxPushDelayMs);
+  }
+
+  markRegistered(height: bigint): void {
+    if (this.heartbeats.isMissing) this.requestStatus();
+    this.heartbeats.onRegistered(height);
+  }
+
+  /** More than a third of stake has named `updateHeight` as that of the latest update up to `height`. */
+  addDropProof(height: bigint, updateHeight: bigint): void {
+    if (updateHeight > 0n) this.markRegistered(updateHeight);
+    const { height: headHeight } = this.session.head;
+    this.tracker.addDropProof(height < headHeight ? height : headHeight, updateHeight, updateHeight === 0n);
   }
 
   onTick(): void {
-    // A block's updates precede its heartbeats, hence the second period.
-    const isCovered =
-      this.heartbeatTimeMs !== undefined &&
-      !isHeartbeatSuperseded(this.heartbeatTimeMs + heartbeatPeriodMs, this.session.head.timeMs);
-    if (!isCovered && performance.now() >= this.nextCheckTimeMs && !this.tracker.hasGap) void this.checkUpdates();
+    if (!this.heartbeats.isWatching && performance.now() >= this.nextCheckTimeMs && !this.tracker.hasGap)
+      void this.checkUpdates();
+  }
+
+  private checkHeartbeats(timeMs: bigint): void {
+    const finding = this.heartbeats.checkHeartbeats(timeMs);
+    if (finding === "withheld") throw new Error(`it has withheld a heartbeat up to height ${this.session.head.height}`);
+    if (finding === "missing" && this.nextCheckTimeMs !== Infinity) this.nextCheckTimeMs = 0;
+  }
+
+  /** Its reply starts the account's period, or shows that a heartbeat was withheld. */
+  private requestStatus(): void {
+    this.session.link?.sendMessage({ kind: "statusRequest", knownHeight: this.session.head.height });
   }
 
   private async checkUpdates(): Promise<void> {
@@ -83,9 +109,8 @@ export class UpdateChecker {
     const proof =
       (await this.requestProof(height, firstValidators)) ?? (await this.requestProof(height, committee.validators));
     if (proof !== undefined) {
-      const { height: headHeight } = this.session.head;
       this.signers = proof.signers;
-      this.tracker.addDropProof(height < headHeight ? height : headHeight, proof.updateHeight, proof.mayBeUnregistered);
+      this.addDropProof(height, proof.updateHeight);
     }
     this.nextCheckTimeMs = startTimeMs + checkIntervalMs;
   }

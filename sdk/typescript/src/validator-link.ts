@@ -16,7 +16,6 @@ const maxTransferTimeoutMs = 256_000;
 const longReplyKinds: readonly ValidatorMessage["kind"][] = [
   "updatesReply",
   "accountReply",
-  "proofReply",
   "marketsReply",
 ];
 
@@ -172,8 +171,7 @@ export class ValidatorLink {
     kind: Kind | Kind[],
     timeoutMs: number,
   ): Promise<MessageOf<Kind>> {
-    const innerRequest = request.kind === "digestRequest" ? request.request : request;
-    const requestId = "requestId" in innerRequest ? innerRequest.requestId : undefined;
+    const requestId = "requestId" in request ? request.requestId : undefined;
     const kinds: ValidatorMessage["kind"][] = Array.isArray(kind) ? kind : [kind];
     return new Promise<MessageOf<Kind>>((resolve, reject) => {
       this.abortController.signal.throwIfAborted();

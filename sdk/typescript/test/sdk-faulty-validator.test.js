@@ -17,16 +17,16 @@ before(async () => {
 after(() => devnet.stop());
 
 const forgeries = {
-  balance: ({ snapshot }) => ({ kind: "success", snapshot: { ...snapshot, balance: 1n } }),
-  height: ({ snapshot }) => ({ kind: "success", snapshot: { ...snapshot, height: 2n ** 40n } }),
+  balance: (result) => ({ ...result, view: { ...result.view, balance: 1n } }),
+  height: (result) => Object.assign(result.proofs.at(-1).certificate.header, { height: 2n ** 40n }) && result,
   unknown_account: () => ({ kind: "failure", reason: "unknown_account" }),
 };
 for (const [name, forgeResult] of Object.entries(forgeries)) {
-  test(`K13: a forged ${name} is outvoted while another validator is silent`, async (context) => {
+  test(`K13: a forged ${name} is not returned while another validator is silent`, async (context) => {
     const { balance } = await (await connectTrader(context, devnet, keys)).readAccount();
     const openTransport = interceptMessages((message, address) => {
       if (address === addresses[1]) return undefined;
-      if (address !== addresses[0] || message.kind !== "accountReply" || !message.result.snapshot) return message;
+      if (address !== addresses[0] || message.result?.kind !== "success") return message;
       return { ...message, result: forgeResult(message.result) };
     });
     const trader = await connectTrader(context, devnet, keys, { openTransport, preferredValidator: 0 });
@@ -37,13 +37,10 @@ for (const [name, forgeResult] of Object.entries(forgeries)) {
   });
 }
 
-test("K13: validators that are never at one height together confirm reads", async (context) => {
-  const openTransport = interceptMessages((message, address) => {
-    if (message.kind !== "accountReply" || !message.result.snapshot) return message;
-    const { snapshot } = message.result;
-    const height = snapshot.height + BigInt(3 * addresses.indexOf(address));
-    return { ...message, result: { ...message.result, snapshot: { ...snapshot, height } } };
-  });
+test("K13: a read needs no second validator's answer", async (context) => {
+  const openTransport = interceptMessages((message, address) =>
+    message.kind === "accountReply" && address !== addresses[2] ? undefined : message,
+  );
   const trader = await connectTrader(context, devnet, keys, { openTransport });
   for (let count = 0; count < 5; ++count) assert.ok((await trader.readAccountWithUsedIds()).balance > 0n);
 });

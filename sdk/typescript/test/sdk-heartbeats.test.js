@@ -60,7 +60,7 @@ async function waitForUpdate(context, trader) {
 }
 
 test("reads and a drop need no validator's unproven word", async (context) => {
-  const unprovenKinds = ["dropReply", "accountReply", "digestReply"];
+  const unprovenKinds = ["dropReply"];
   const openTransport = interceptMessages(
     (message) => (unprovenKinds.includes(message.kind) ? undefined : message),
     (frame) => !isSubmitFrame(frame),
@@ -105,7 +105,7 @@ test("a heartbeat that hides an update is rejected", async (context) => {
 async function recordProof(context, signer) {
   let proof;
   const openTransport = interceptMessages((message) => {
-    if (message.kind === "proofReply") proof = message;
+    if (message.result?.kind === "success") proof = message;
     return message;
   });
   const trader = await connectTrader(context, devnet, signer, { openTransport });
@@ -114,7 +114,7 @@ async function recordProof(context, signer) {
 }
 
 const forgeries = {
-  "a forged balance": async () => (reply) => ({ ...reply, view: { ...reply.view, balance: 1n } }),
+  "a forged balance": async () => (reply) => Object.assign(reply.result.view, { balance: 1n }) && reply,
   "a proof of another account": async (context) => {
     const proof = await recordProof(context, await readKeys(devnet, 1));
     return ({ requestId }) => ({ ...proof, requestId });
@@ -129,7 +129,7 @@ for (const [name, prepareForgery] of Object.entries(forgeries)) {
   test(`${name} is rejected`, async (context) => {
     const forgeReply = await prepareForgery(context);
     const { height, balance } = await (await connectTrader(context, devnet, keys)).readAccount();
-    const alterMessage = (message) => (message.kind === "proofReply" ? forgeReply(message) : message);
+    const alterMessage = (message) => (message.result?.kind === "success" ? forgeReply(message) : message);
     await waitForFailure(
       context,
       /does not match/,
@@ -195,13 +195,21 @@ test("C63: a status with the certificate of another height is rejected", async (
   await waitForFailure(context, /certificate of another/, makeAlterMessage, (trader) => waitForUpdate(context, trader));
 });
 
-test("known issue C61: a first validator that never sends a heartbeat is left", async (context) => {
-  const trader = await connectThrough(context, (message) =>
-    message.kind === "provenHeartbeats" ? undefined : message,
-  );
-  await waitForUpdate(context, trader);
-  const { height } = trader.getStatus();
-  await waitUntil("100 blocks have passed", () => trader.getStatus().height > height + 100n);
-  const isAccused = trader.failures.some(({ message }) => message.includes("withheld a heartbeat"));
-  assert.throws(() => assert.ok(isAccused), { actual: false });
+test("C61: a first validator that never sends a heartbeat is left", async (context) => {
+  const alterMessage = (message) => (message.kind === "provenHeartbeats" ? undefined : message);
+  await waitForFailure(context, /withheld a heartbeat/, () => alterMessage, () => {});
+});
+
+test("C63: a validator that admits its lag is left by the client's clock", async (context) => {
+  const makeAlterMessage = () => {
+    let lastStatus;
+    let isFrozen = false;
+    return (message) => {
+      isFrozen ||= message.kind === "provenHeartbeats";
+      if (message.kind === "status" && !isFrozen) lastStatus = message;
+      if (!isFrozen) return message;
+      return message.kind === "status" ? { ...lastStatus, ageMs: 1900n } : undefined;
+    };
+  };
+  await waitForFailure(context, /no recent block|no result above/, makeAlterMessage, (trader) => waitForUpdate(context, trader));
 });

@@ -70,7 +70,7 @@ test("every frame encodes to itself, and no shorter or longer one decodes", () =
     for (const size of frame.keys()) assert.throws(() => decode(ValidatorMessage, frame.subarray(0, size)), CodecError);
   }
   assert.throws(() => decode(ValidatorMessage, hexToBytes("02ffffffff")), /the input ends/);
-  assert.throws(() => decode(ValidatorMessage, hexToBytes("14")), /an index below 20, not 20/);
+  assert.throws(() => decode(ValidatorMessage, hexToBytes("12")), /an index below 18, not 18/);
 });
 
 test("a value outside its field's range is refused, naming the field", () => {
@@ -102,13 +102,13 @@ test("actions pack into the published slots", () => {
 test("no bit of a heartbeat, a proven account or the markets can be changed", () => {
   const checks = {
     provenHeartbeats: (message) => createVerifier().verifyHeartbeats(message),
-    proofReply: (message) => createVerifier().verifyAccount(message),
+    accountReply: ({ result }) => createVerifier().verifyAccount(hexToBytes(vectors.account_id), result),
     provenMarkets: (message) => createVerifier().verifyMarkets(message),
   };
   for (const [kind, verifyMessage] of Object.entries(checks)) {
     const [{ frame, message }] = findMessages(kind);
     verifyMessage(message);
-    const requestIdOffsets = kind === "proofReply" ? [1, 2, 3, 4, 5, 6, 7, 8] : [];
+    const requestIdOffsets = kind === "accountReply" ? [1, 2, 3, 4, 5, 6, 7, 8] : [];
     assert.deepEqual(findUncheckedOffsets(frame, verifyMessage), requestIdOffsets, kind);
   }
 });

@@ -1,9 +1,9 @@
-// Reads that no heartbeat covers are confirmed by digests. Both kinds work in a halt.
+// One validator proves an account of any size, also in a halt.
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 
 import { Devnet, waitUntil } from "../../../tests/harness/devnet.js";
-import { decode, encode } from "../dist/codec.js";
+import { decode } from "../dist/codec.js";
 import { TraderMessage } from "../dist/schema/messages.js";
 import {
   connectTrader,
@@ -15,6 +15,8 @@ import {
   signalValidator,
   submitUntilSaved,
 } from "./support.js";
+
+const largeOrderCount = 150;
 
 let devnet;
 let keys;
@@ -33,60 +35,38 @@ before(async (context) => {
   devnet = await Devnet.start("--traders", 2, "--markets", 8, "--observers", 0, "--proof-profile", "none");
   keys = await readKeys(devnet, 0);
   addresses = (await devnet.readNodes()).validators.map((validator) => validator.client_address);
-  // With these orders the account's snapshot is long enough for a digest.
+  // With these orders, most heartbeats of the account have only the changes of its lists.
   largeKeys = await readKeys(devnet, 1);
   const trader = await connectTrader(context, devnet, largeKeys);
-  await placeOrders(trader, 20);
+  await placeOrders(trader, largeOrderCount);
   trader.close();
 });
 after(() => devnet.stop());
 
 function forgeBalance(message) {
-  if (message.result?.snapshot) message.result.snapshot.balance = 1n;
+  if (message.result?.kind === "success") message.result.view.balance = 1n;
   return message;
 }
 
-/** Makes validator 0 answer a `digestRequest` with a copy of the snapshot, as a faulty validator may. */
-function requestCopiesFromValidator0(openTransport) {
-  return async (options) => {
-    const transport = await openTransport(options);
-    if (options.address !== addresses[0]) return transport;
-    const sendFrame = (frame) => {
-      const message = decode(TraderMessage, frame);
-      transport.sendFrame(message.kind === "digestRequest" ? encode(TraderMessage, message.request) : frame);
-    };
-    return { ...transport, sendFrame };
-  };
-}
-
-test("C39: a forged copy is outvoted by digests", async (context) => {
-  let digestCount = 0;
-  let forgeryCount = 0;
-  const openTransport = requestCopiesFromValidator0(
-    interceptMessages((message, address) => {
-      if (message.kind === "digestReply") ++digestCount;
-      if (message.kind !== "accountReply" || address !== addresses[0]) return message;
-      ++forgeryCount;
-      return forgeBalance(message);
-    }),
-  );
-  await waitUntil("a read has met the forgery", async () => {
-    const trader = await connectTrader(context, devnet, largeKeys, { openTransport, preferredValidator: 0 });
-    assert.notEqual((await trader.readAccountWithUsedIds()).balance, 1n);
-    return forgeryCount > 0;
+const pageForgeries = {
+  "a forged balance": ({ view }) => (view.balance = 1n),
+  "a forged order": ({ pages }) => (pages[0][20] ^= 1),
+  "a list without its complete page": ({ proofs, pages }) => [proofs.shift(), pages.shift()],
+  "a summary in place of the lists": (result) => Object.assign(result, { proofs: result.proofs.slice(-1), pages: [] }),
+};
+for (const [name, forgeResult] of Object.entries(pageForgeries)) {
+  test(`C39: ${name} is rejected, and another validator is asked`, async (context) => {
+    let copyCount = 0;
+    const openTransport = interceptMessages((message) => {
+      if (message.result?.kind === "success" && ++copyCount === 1) forgeResult(message.result);
+      return message;
+    });
+    const snapshot = await (await connectTrader(context, devnet, largeKeys, { openTransport })).readAccount();
+    assert.notEqual(snapshot.balance, 1n);
+    assert.equal(snapshot.openOrders.length, largeOrderCount);
+    assert.ok(copyCount >= 2);
   });
-  assert.ok(digestCount > 0);
-});
-
-test("C39: a copy that does not match the confirmed digest is replaced", async (context) => {
-  let copyCount = 0;
-  const openTransport = interceptMessages((message) =>
-    message.kind === "accountReply" && ++copyCount === 1 ? forgeBalance(message) : message,
-  );
-  const trader = await connectTrader(context, devnet, largeKeys, { openTransport });
-  assert.notEqual((await trader.readAccountWithUsedIds()).balance, 1n);
-  assert.ok(copyCount >= 2);
-});
+}
 
 test("C42: one validator's forged markets are not accepted while the others refuse", async (context) => {
   let refusalEndTimeMs;
@@ -105,12 +85,31 @@ test("C42: one validator's forged markets are not accepted while the others refu
 test("C40: a large account is transferred once", async (context) => {
   let copyCount = 0;
   const openTransport = interceptMessages((message) => {
-    if (message.kind === "accountReply" && message.result.snapshot) ++copyCount;
+    if (message.result?.kind === "success") ++copyCount;
     return message;
   });
   const trader = await connectTrader(context, devnet, largeKeys, { openTransport });
-  assert.equal((await trader.readAccountWithUsedIds()).openOrders.length, 20);
-  assert.equal(copyCount, 1);
+  // A loaded machine can delay a reply until a second validator is asked.
+  await waitUntil("a read has taken one copy", async () => {
+    copyCount = 0;
+    assert.equal((await trader.readAccountWithUsedIds()).openOrders.length, largeOrderCount);
+    return copyCount === 1;
+  });
+});
+
+test("long lists are exact after every update", async (context) => {
+  const trader = await connectTrader(context, devnet, largeKeys);
+  const ids = (await trader.readAccount()).openOrders.map(({ order }) => order.clientOrderId);
+  for (let count = 0; count < 10; ++count) {
+    const order = await makeOrder(trader, "buy");
+    const cancel = { clientOrderId: ids.shift(), market: 0 };
+    await submitUntilSaved(() => trader.placeOrder(order, expiryBlocks));
+    await submitUntilSaved(() => trader.cancelOrder(cancel, expiryBlocks));
+    ids.push(order.clientOrderId);
+    const { openOrders, usedIdRuns } = await trader.readAccountWithUsedIds();
+    assert.deepEqual(openOrders.map(({ order }) => order.clientOrderId), ids);
+    assert.equal(usedIdRuns.at(-1).last, order.clientOrderId);
+  }
 });
 
 async function runWhilePaused(index, run) {
@@ -135,8 +134,10 @@ function runInHalt(trader, run) {
 test("C37: in a halt, a validator that is behind gets the certificates", async (context) => {
   let isBehind = false;
   const alterMessage = (message, address) => {
-    if (isBehind && address === addresses[1] && message.result?.snapshot) message.result.snapshot.height = 1n;
-    return message;
+    const isRefused = isBehind && message.kind === "accountReply";
+    if (isBehind && address === addresses[1] && message.kind === "status")
+      return { ...message, height: 1n, certificate: undefined };
+    return isRefused ? { ...message, result: { kind: "failure", reason: "unavailable" } } : message;
   };
   const recordFrame = (frame) => {
     if (decode(TraderMessage, frame).certificates?.length > 1) isBehind = false;
@@ -152,42 +153,40 @@ test("C37: in a halt, a validator that is behind gets the certificates", async (
   });
 });
 
-test("C37: with one validator left, a first read is proven", async (context) => {
+test("C37: with one validator left, a first read of many orders is proven", async (context) => {
   const sender = await connectTrader(context, devnet, largeKeys);
   const order = await makeOrder(sender, "buy");
   const { height } = await submitUntilSaved(() => sender.placeOrder(order, expiryBlocks));
   const trader = await connectTrader(context, devnet, largeKeys);
   await runInHalt(trader, () =>
     runWhilePaused(1, async () => {
-      const snapshot = await trader.readAccount();
+      const snapshot = await trader.readAccountWithUsedIds();
       assert.ok(snapshot.height >= height);
-      assert.equal(snapshot.openOrders.length, 21);
+      assert.equal(snapshot.openOrders.length, largeOrderCount + 1);
+      assert.equal(snapshot.usedIdRuns.at(-1).last, order.clientOrderId);
       assert.ok((await trader.readMarkets()).height >= height);
     }),
   );
 });
 
-test("C37: with one validator left, the last confirmed state is read unless the account has changed", async (context) => {
+test("C37: a lone validator's forgery is not returned in a halt, and the read ends once it has a proof", async (context) => {
   let isAlone = false;
+  let forgeryCount = 0;
   const openTransport = interceptMessages((message, address) => {
-    if (!isAlone || message.kind !== "accountReply" || !message.result.snapshot) return message;
+    if (!isAlone || message.kind !== "accountReply") return message;
     if (address !== addresses[0]) return { ...message, result: { kind: "failure", reason: "unavailable" } };
+    ++forgeryCount;
     return forgeBalance(message);
   });
-  const [stale, current] = await Promise.all([0, 1].map(() => connectTrader(context, devnet, keys, { openTransport })));
-  await stale.readAccountWithUsedIds();
-  const order = await makeOrder(stale, "buy", { timeInForce: "ioc" });
-  const { height } = await submitUntilSaved(() => stale.placeOrder(order, expiryBlocks));
-  await waitUntil("both traders have the update", () => current.getStatus().deliveredHeight >= height);
-  const snapshot = await current.readAccountWithUsedIds();
-  let read;
-  await runInHalt(stale, async () => {
+  const trader = await connectTrader(context, devnet, keys, { openTransport });
+  const { balance } = await trader.readAccount();
+  await runInHalt(trader, async () => {
     isAlone = true;
-    read = stale.readAccountWithUsedIds();
-    assert.deepEqual(await current.readAccountWithUsedIds(), snapshot);
+    const read = trader.readAccountWithUsedIds();
+    await waitUntil("validator 0 has forged two answers", () => forgeryCount >= 2);
     isAlone = false;
+    assert.equal((await read).balance, balance);
   });
-  assert.ok((await read).height >= height);
 });
 
 test("C47: in a halt, a read needs no primary", async (context) => {
@@ -224,20 +223,4 @@ test("C59: a trader that connects in a halt reads while it is between validators
       assert.ok((await trader.readMarkets()).height > 0n);
     }),
   );
-});
-
-// It adds orders to `largeKeys`, so it follows the tests that count them.
-test("a forged copy of more open orders than a heartbeat proves is outvoted", async (context) => {
-  const orderCount = 129;
-  const sender = await connectTrader(context, devnet, largeKeys);
-  const { openOrders } = await sender.readAccount();
-  await placeOrders(sender, orderCount - openOrders.length);
-  let copyCount = 0;
-  const openTransport = interceptMessages((message) =>
-    message.kind === "accountReply" && ++copyCount === 1 ? forgeBalance(message) : message,
-  );
-  const snapshot = await (await connectTrader(context, devnet, largeKeys, { openTransport })).readAccount();
-  assert.notEqual(snapshot.balance, 1n);
-  assert.equal(snapshot.openOrders.length, orderCount);
-  assert.ok(copyCount >= 2);
 });

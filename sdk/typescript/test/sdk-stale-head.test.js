@@ -113,6 +113,8 @@ test("C55: an order that follows a slow read does not take its expiry from the s
 
 test("C55: a validator cannot keep a trader from signing by answering late", async (context) => {
   const { trader, network } = await connectHoldingTrader(context);
+  // The lag of the head would end the connection first.
+  trader.client.session.lagMonitor.detectLag = () => false;
   // The status of a height above every request's is no reply, and ends a probe.
   const pushedStatus = encode(ValidatorMessage, {
     kind: "status",

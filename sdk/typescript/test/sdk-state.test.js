@@ -84,17 +84,15 @@ test("C5: a read skips snapshots from below a height that the trader has reporte
 test("C2: a new trader's first read passes a validator that is cut off", async (context) => {
   const frozen = {};
   const recordMessages = interceptMessages((message) => {
-    frozen[message.kind] ??= message;
+    if (message.result?.kind !== "failure") frozen[message.kind] ??= message;
     return message;
   });
   const first = await connectTrader(context, devnet, keys, { openTransport: recordMessages });
-  await waitUntil("a read was proven", async () => (await first.readAccount()) && frozen.proofReply);
-  await first.readAccountWithUsedIds();
+  await first.readAccount();
   const { height } = await saveOrder(first);
   const openTransport = interceptMessages((message, address) => {
     if (address !== addresses[3]) return message;
     if (message.kind === "status") return { ...frozen.status, state: "stalled", ageMs: 60_000n };
-    if (message.kind === "proofReply") return { ...frozen.proofReply, requestId: message.requestId };
     return message.kind === "accountReply" ? { ...message, result: frozen.accountReply.result } : message;
   });
   for (const method of ["readAccount", "readAccountWithUsedIds"]) {

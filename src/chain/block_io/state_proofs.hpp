@@ -9,7 +9,9 @@ namespace tuvalo::execution {
 struct HeartbeatEntry {
   protocol::Heartbeat heartbeat;
   protocol::Hash leaf{};
-  ByteView view_encoding;     // in StateViews::buffers
+  ByteView view_encoding;  // Both lie in StateViews::buffers.
+  ByteView page_encoding;
+  bool is_page_complete = true;
   bool is_scheduled = false;  // Only these are pushed, since an update proves as much.
 };
 

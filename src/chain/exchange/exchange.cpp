@@ -264,8 +264,29 @@ size_t Exchange::get_open_order_count(AccountIndex account) const {
 
 protocol::AccountView Exchange::get_account_view(AccountIndex account) const {
   protocol::AccountView view = get_account_summary(account);
-  view.open_orders = list_open_orders(*state_, account);
+  view.open_orders = list_open_orders(account);
   return view;
+}
+
+std::vector<protocol::OpenOrderView> Exchange::list_open_orders(AccountIndex account) const {
+  TUVALO_ASSERT(account < get_account_count());
+  return exchange::list_open_orders(*state_, account);
+}
+
+std::vector<protocol::OpenOrderView> Exchange::find_open_orders(AccountIndex account,
+                                                                std::span<const protocol::ClientOrderId> ids) const {
+  TUVALO_ASSERT(account < get_account_count());
+  return exchange::find_open_orders(*state_, account, ids);
+}
+
+bool Exchange::has_deferred_cancels(AccountIndex account) const {
+  TUVALO_ASSERT(account < get_account_count());
+  return exchange::has_deferred_cancels(*state_, account);
+}
+
+size_t Exchange::get_used_id_run_count(AccountIndex account) const {
+  TUVALO_ASSERT(account < get_account_count());
+  return state_->accounts[account].used_ids.get_run_count();
 }
 
 Money Exchange::get_collateral(AccountIndex account) const {

@@ -140,6 +140,14 @@ class Exchange {
   protocol::AccountView get_account_summary(AccountIndex account) const;
   protocol::AccountView get_account_view(AccountIndex account) const;
   size_t get_open_order_count(AccountIndex account) const;
+  std::vector<protocol::OpenOrderView> list_open_orders(AccountIndex account) const;
+  // Those of `ids` that are open, in the same order.
+  std::vector<protocol::OpenOrderView> find_open_orders(AccountIndex account,
+                                                        std::span<const protocol::ClientOrderId> ids) const;
+  // Whether some orders are no longer open although their events are still to come. Every other change of an open
+  // order has an event with its id in the same block.
+  bool has_deferred_cancels(AccountIndex account) const;
+  size_t get_used_id_run_count(AccountIndex account) const;
   // The first and last id of each run of remembered client order ids.
   std::vector<std::pair<protocol::ClientOrderId, protocol::ClientOrderId>> list_used_id_runs(
       AccountIndex account) const;

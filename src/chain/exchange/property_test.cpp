@@ -4,6 +4,7 @@
 
 #include "exchange/exchange_testing.hpp"
 #include "exchange/step_source_testing.hpp"
+#include "protocol/heartbeat.hpp"
 #include "reference/model.hpp"
 
 namespace tuvalo::exchange {
@@ -202,6 +203,7 @@ class Comparison {
     }
     TUVALO_TRY(check_trade_fees(actual, coverage));
     for (const auto& [account, event] : actual) {
+      if (const auto id = protocol::find_client_order_id(event)) unchanged_orders_[account].erase(*id);
       settled_[account] += get_cash_change(event).value_or(Money(0)).value;
       coverage.insert(fmt::format("event {}", event.index()));
       if (const auto* fill = std::get_if<FillEvent>(&event))
@@ -212,11 +214,27 @@ class Comparison {
     return {};
   }
 
-  Result<> compare_accounts() const {
+  // The pages of a heartbeat rely on this.
+  Result<> check_unchanged_orders(AccountIndex account, const std::vector<OpenOrderView>& open_orders) {
+    std::vector<ClientOrderId> ids;
+    std::map<ClientOrderId, OpenOrderView> orders;
+    for (const OpenOrderView& view : open_orders) orders[ids.emplace_back(view.order.client_order_id)] = view;
+    if (engine_.find_open_orders(account, ids) != open_orders)
+      return make_error("the orders of account {} differ by their ids", account);
+    for (const auto& [id, view] : std::exchange(unchanged_orders_[account], orders)) {
+      const bool is_open = orders.contains(id);
+      if (is_open ? orders[id] != view : !engine_.has_deferred_cancels(account) || !engine_.find_open_orders(account, {&id, 1}).empty())
+        return make_error("order {} of account {} changed without an event", id, account);
+    }
+    return {};
+  }
+
+  Result<> compare_accounts() {
     std::array<int64_t, market_count> net_sizes{};
     std::optional<reference::Model> model_at_reports;
     for (AccountIndex account = 0; account < account_count; ++account) {
       AccountView view = engine_.get_account_view(account);
+      TUVALO_TRY(check_unchanged_orders(account, view.open_orders));
       bool has_model_marks = true;
       for (const PositionView& position : std::exchange(view.positions, {})) {
         has_model_marks &= position.mark_price.value == model_.get_mark(position.market);
@@ -256,6 +274,7 @@ class Comparison {
   bool has_tight_limits_;  // Moves and liquidations then take many blocks.
   bool are_marks_updated_ = false;
   std::array<reference::Integer, account_count> settled_;
+  std::array<std::map<ClientOrderId, OpenOrderView>, account_count> unchanged_orders_;  // No event has named them.
   size_t event_count_ = 0;
   uint64_t height_ = 0;
   uint64_t time_ms_ = 0;

@@ -1,5 +1,6 @@
 #include "exchange/views.hpp"
 
+#include "exchange/bulk_cancel.hpp"
 #include "exchange/collateral.hpp"
 #include "exchange/fees.hpp"
 #include "exchange/open_orders.hpp"
@@ -86,6 +87,19 @@ Wide compute_equity(const State& state, const Account& account) {
   return equity;
 }
 
+protocol::OpenOrderView describe_resting_order(const Order& order) {
+  return {describe_order(order), Size(order.filled_size)};
+}
+
+protocol::OpenOrderView describe_trigger_order(const TriggerOrder& trigger) {
+  protocol::PlaceOrder order = trigger.order;
+  if (trigger.phase == TriggerPhase::fired) {
+    order.trigger = protocol::TriggerType::none;
+    order.trigger_price = Price(0);
+  }
+  return {order, Size(trigger.filled_size)};
+}
+
 }  // namespace
 
 Wide compute_balance(const Account& account) {
@@ -126,21 +140,39 @@ std::vector<protocol::OpenOrderView> list_open_orders(const State& state, Accoun
   for (const Position& position : state.accounts[account].positions) {
     for (const bool reduce_only : {false, true}) {
       state.books.visit_list(position.get_order_list(reduce_only), [&](OrderIndex /*index*/, const Order& order) {
-        orders.push_back({describe_order(order), Size(order.filled_size)});
+        orders.push_back(describe_resting_order(order));
       });
     }
   }
   visit_trigger_orders(state, account, [&](const TriggerOrder& trigger) {
-    if (trigger.cancel_reason) return;
-    protocol::PlaceOrder order = trigger.order;
-    if (trigger.phase == TriggerPhase::fired) {
-      order.trigger = protocol::TriggerType::none;
-      order.trigger_price = Price(0);
-    }
-    orders.push_back({order, Size(trigger.filled_size)});
+    if (!trigger.cancel_reason) orders.push_back(describe_trigger_order(trigger));
   });
   std::ranges::sort(orders, {}, [](const protocol::OpenOrderView& view) { return view.order.client_order_id; });
   return orders;
+}
+
+std::vector<protocol::OpenOrderView> find_open_orders(const State& state, AccountIndex account,
+                                                      std::span<const ClientOrderId> ids) {
+  std::vector<protocol::OpenOrderView> orders;
+  const bool has_triggers = state.accounts[account].trigger_count > 0;
+  for (const ClientOrderId id : ids) {
+    const OrderIndex index = state.books.find_order({account, id});
+    if (index != no_index && !is_cancelled(state, state.books[index])) {
+      orders.push_back(describe_resting_order(state.books[index]));
+    } else if (const auto trigger = has_triggers ? state.triggers.find({account, id}) : state.triggers.end();
+               trigger != state.triggers.end() && !trigger->second.cancel_reason) {
+      orders.push_back(describe_trigger_order(trigger->second));
+    }
+  }
+  return orders;
+}
+
+// An entry of `cancelled_orders` with nothing left is not encoded, so the result must not depend on it.
+bool has_deferred_cancels(const State& state, AccountIndex account) {
+  if (state.accounts[account].cancelled_trigger_count > 0) return true;
+  const auto entry = state.cancelled_orders.find(account);
+  return entry != state.cancelled_orders.end() &&
+         std::ranges::any_of(entry->second, [](const CancelledList& list) { return list.orders.count > 0; });
 }
 
 Totals compute_totals(const State& state) {

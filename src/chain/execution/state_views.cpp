@@ -2,6 +2,7 @@
 
 #include <bitset>
 
+#include "execution/list_pages.hpp"
 #include "execution/padding.hpp"
 
 namespace tuvalo::execution {
@@ -50,10 +51,10 @@ size_t compute_leaf_count(size_t account_count, const SlotSet& due_slots, size_t
 
 // Fills `entries` for the accounts of `indexes`, and returns the buffer that they refer to.
 Bytes make_entries(const StateData& state, const crypto::EpochSecret& secret, const SlotSet& due_slots,
-                   std::span<const AccountIndex> indexes, std::span<HeartbeatEntry> entries) {
+                   const ListPageMaker& pages, std::span<const AccountIndex> indexes, std::span<HeartbeatEntry> entries) {
   Bytes buffer;
   buffer.reserve(indexes.size() * reserved_view_bytes);
-  std::vector<size_t> offsets{0};
+  std::vector<size_t> offsets{0};  // Of each view and each page.
   for (size_t i = 0; i < indexes.size(); ++i) {
     if (i % prefetch_account_count == 0) {
       const auto batch = indexes.subspan(i, std::min(prefetch_account_count, indexes.size() - i));
@@ -62,17 +63,26 @@ Bytes make_entries(const StateData& state, const crypto::EpochSecret& secret, co
     }
     const AccountIndex index = indexes[i];
     const Account& account = state.accounts[index];
-    const bool has_open_orders = state.exchange.get_open_order_count(index) <= max_heartbeat_order_count;
-    Encoder(buffer).write(has_open_orders ? make_account_view(state, index) : make_account_summary(state, index));
+    const auto append_encoding = [&](const auto& value) {
+      Encoder(buffer).write(value);
+      offsets.push_back(buffer.size());
+      return ByteView(buffer).subspan(offsets[offsets.size() - 2]);
+    };
+    const bool is_scheduled = due_slots[account.heartbeat_slot];
+    const ListPage page = pages.make_page(index, is_scheduled);
+    const Hash view_hash = compute_view_hash(append_encoding(make_account_summary(state, index)));
+    const Hash page_hash = compute_page_hash(append_encoding(page));
     // With a purpose of up to 5 letters, the function hashes one SHA-256 block.
     const Hash salt = secret.compute_prf("salt", state.cursor.height.value, index);
     const Heartbeat heartbeat{account.id, crypto::truncate_bytes<sizeof(Heartbeat::salt)>(salt), account.update_height,
-                              has_open_orders, compute_view_hash(ByteView(buffer).subspan(offsets.back()))};
-    entries[i] = {heartbeat, compute_hash(heartbeat), {}, due_slots[account.heartbeat_slot]};
-    offsets.push_back(buffer.size());
+                              view_hash, page_hash};
+    entries[i] = {heartbeat, compute_hash(heartbeat), {}, {}, !page.base_update_height, is_scheduled};
   }
-  for (size_t i = 0; i < entries.size(); ++i)
-    entries[i].view_encoding = ByteView(buffer).subspan(offsets[i], offsets[i + 1] - offsets[i]);
+  const auto get_encoding = [&](size_t i) { return ByteView(buffer).subspan(offsets[i], offsets[i + 1] - offsets[i]); };
+  for (size_t i = 0; i < entries.size(); ++i) {
+    entries[i].view_encoding = get_encoding(2 * i);
+    entries[i].page_encoding = get_encoding(2 * i + 1);
+  }
   return buffer;
 }
 
@@ -95,12 +105,13 @@ std::shared_ptr<const StateViews> collect_state_views(const StateData& state, co
   views->buffers.resize((indexes.size() + task_account_count - 1) / task_account_count);
   views->dummy_leaves.resize(leaf_count - indexes.size());
 
+  const ListPageMaker pages(state, effects);
   const size_t dummy_task_count = (views->dummy_leaves.size() + task_dummy_count - 1) / task_dummy_count;
   pool.run_for_each(views->buffers.size() + dummy_task_count, 1, [&](size_t task) {
     if (task < views->buffers.size()) {
       const size_t begin = task * task_account_count;
       const size_t count = std::min(task_account_count, indexes.size() - begin);
-      views->buffers[task] = make_entries(state, secret, due_slots, std::span(indexes).subspan(begin, count),
+      views->buffers[task] = make_entries(state, secret, due_slots, pages, std::span(indexes).subspan(begin, count),
                                           std::span(views->entries).subspan(begin, count));
       return;
     }

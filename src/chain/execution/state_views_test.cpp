@@ -33,6 +33,15 @@ struct StateViewsTest : testing::Test {
   const HeartbeatEntry& get_entry(const crypto::TraderKeys& trader) const {
     return chain.state_proofs->get_entries()[chain.state_proofs->find_index(trader.get_account_id()).value()];
   }
+
+  ListPage get_page(const crypto::TraderKeys& trader) const {
+    return decode<ListPage>(get_entry(trader).page_encoding).value();
+  }
+
+  ListPage list_all(const crypto::TraderKeys& trader) const {
+    return {.open_orders = chain.state.get_account_view(trader.get_account_id())->open_orders,
+            .used_id_runs = chain.state.list_used_id_runs(trader.get_account_id())};
+  }
 };
 
 TEST_F(StateViewsTest, EveryHeartbeatProvesTheStateUnderTheHeader) {
@@ -45,9 +54,11 @@ TEST_F(StateViewsTest, EveryHeartbeatProvesTheStateUnderTheHeader) {
   for (const crypto::TraderKeys& trader : traders) {
     const AccountId account = trader.get_account_id();
     const uint32_t index = proofs.find_index(account).value();
-    const auto& [heartbeat, leaf, view_encoding, is_scheduled] = proofs.get_entries()[index];
+    const auto& [heartbeat, leaf, view_encoding, page_encoding, is_page_complete, is_scheduled] = proofs.get_entries()[index];
     EXPECT_EQ(heartbeat.update_height, chain.state.get_latest_update_height(account));
-    EXPECT_EQ(decode<AccountView>(view_encoding).value(), chain.state.get_account_view(account));
+    EXPECT_EQ(decode<AccountView>(view_encoding).value(), chain.state.get_account_summary(account));
+    EXPECT_EQ(get_page(trader), list_all(trader));
+    EXPECT_EQ(heartbeat.page_hash, compute_page_hash(page_encoding));
     EXPECT_EQ(heartbeat.view_hash, compute_view_hash(view_encoding));
     const crypto::MerklePath path = proofs.get_tree().get_path(proofs.get_leaf_index(index));
     EXPECT_EQ(crypto::compute_root_from_path(compute_hash(heartbeat), path), roots.heartbeat_root);
@@ -79,18 +90,46 @@ TEST_F(StateViewsTest, AnAccountHasAHeartbeatInEveryBlockThatUpdatesIt) {
   for (ClientOrderId id = 1; id <= 20; ++id) {
     place_orders(traders[0], id, 1);
     EXPECT_EQ(get_entry(traders[0]).heartbeat.update_height, chain.state.get_height());
-    EXPECT_THAT(decode<AccountView>(get_entry(traders[0]).view_encoding)->open_orders, SizeIs(id));
+    EXPECT_THAT(get_page(traders[0]).open_orders, SizeIs(id));
   }
 }
 
-TEST_F(StateViewsTest, AViewOmitsTheOrdersPastTheLimit) {
+TEST_F(StateViewsTest, ALongListIsCompleteOncePerPeriodAndOtherwiseHasTheBlocksChanges) {
+  add_traders(2);
+  place_orders(traders[0], 1, 300);
+  size_t complete_count = 0;
+  for (ClientOrderId step = 1; step <= 36; ++step) {
+    const Height base_height = chain.state.get_latest_update_height(traders[0].get_account_id());
+    chain.submit(traders[0], CancelOrder{100 + step});
+    chain.submit(traders[1], PlaceOrder{step, 0, Side::sell, test_price - 10, Size(1)});
+    place_orders(traders[0], 1000 + 2 * step, 1);
+    const ListPage lists = list_all(traders[0]);
+    const ListPage changes{base_height, {step, 100 + step, 1000 + 2 * step}, {lists.open_orders.back()}, {lists.used_id_runs.back()}};
+    const HeartbeatEntry& entry = get_entry(traders[0]);
+    EXPECT_EQ(get_page(traders[0]), entry.is_scheduled ? lists : changes);
+    EXPECT_EQ(entry.is_page_complete, entry.is_scheduled);
+    complete_count += entry.is_scheduled;
+  }
+  EXPECT_EQ(complete_count, 2);
+}
+
+TEST_F(StateViewsTest, APageIsCompleteWhileCancelledOrdersAwaitTheirEvents) {
   add_traders(1);
-  place_orders(traders[0], 1, max_heartbeat_order_count);
-  EXPECT_TRUE(get_entry(traders[0]).heartbeat.has_open_orders);
-  place_orders(traders[0], max_heartbeat_order_count + 1, 1);
-  EXPECT_FALSE(get_entry(traders[0]).heartbeat.has_open_orders);
-  EXPECT_EQ(decode<AccountView>(get_entry(traders[0]).view_encoding).value(),
-            chain.state.get_account_summary(traders[0].get_account_id()));
+  chain.deposit(traders[0].get_account_id(), to_usd(100'000'000));
+  chain.run_blocks(21);
+  constexpr size_t order_count = 3 * exchange::bulk_cancels_per_block;
+  for (size_t count = 0; count < order_count; count += 4096) place_orders(traders[0], count + 1, 4096);
+  ASSERT_THAT(list_all(traders[0]).open_orders, SizeIs(order_count));
+  // The scattered ids keep the lists long.
+  for (ClientOrderId index = 1; index <= max_short_list_count; ++index)
+    chain.submit(traders[0], PlaceOrder{order_count + 2 * index, 0, Side::buy, test_price - 10, Size(1)});
+  do {
+    chain.run_block();
+  } while (!get_entry(traders[0]).is_scheduled);
+  chain.submit(traders[0], CancelAll{});
+  chain.run_block();
+  ASSERT_TRUE(chain.state.get_exchange().has_deferred_cancels(0));
+  EXPECT_EQ(get_page(traders[0]), list_all(traders[0]));
 }
 
 // P5: a trader sees the leaf count, its own leaf's index and the hashes of its path.

@@ -19,8 +19,8 @@ inline constexpr size_t max_message_slot_count = 512;
 // For one LoginRequest or DropRequest.
 inline constexpr size_t max_request_account_count = 256;
 inline constexpr size_t max_message_certificate_count = 16;
-// A snapshot with a longer encoding answers a DigestRequest with its digest.
-inline constexpr size_t max_inline_snapshot_bytes = 512;
+// In one ProvenAccount. A heartbeat period has this many blocks only if block time stands still.
+inline constexpr size_t max_proven_page_count = 1024;
 
 // From the trader.
 
@@ -103,45 +103,21 @@ struct DropRequest {
   TUVALO_FIELDS(request_id, epoch, height, accounts)
 };
 
+// For the account's newest heartbeat, if that is at or above `min_height`.
 struct AccountRequest {
   uint64_t request_id = 0;
   AccountId account{};
-  TUVALO_FIELDS(request_id, account)
-};
-
-// Its AccountReply has no open orders, so its cost does not depend on their number.
-struct AccountSummaryRequest {
-  uint64_t request_id = 0;
-  AccountId account{};
-  TUVALO_FIELDS(request_id, account)
+  Height min_height{};
+  bool needs_lists = true;  // The open orders and the used ids.
+  TUVALO_FIELDS(request_id, account, min_height, needs_lists)
 };
 
 // Each includes the ones before it.
 enum class AccountDetail : uint8_t { summary, with_open_orders, with_used_ids };
 
-inline bool is_detail_covered(const Heartbeat& heartbeat, AccountDetail detail) {
-  return detail <= (heartbeat.has_open_orders ? AccountDetail::with_open_orders : AccountDetail::summary);
-}
-
 struct MarketsRequest {
   uint64_t request_id = 0;
   TUVALO_FIELDS(request_id)
-};
-
-// The reply is a ProofReply if the validator has a heartbeat that serves. Otherwise it is a DigestReply in place of a
-// long snapshot, or else that of `request`.
-struct DigestRequest {
-  std::variant<AccountRequest, AccountSummaryRequest> request;
-  std::optional<Height> min_proof_height{};  // Without it no heartbeat serves.
-  TUVALO_FIELDS(request, min_proof_height)
-};
-
-// For the snapshot of a recent DigestReply. The reply is an AccountReply.
-struct SnapshotRequest {
-  uint64_t request_id = 0;
-  AccountId account{};
-  Hash digest{};
-  TUVALO_FIELDS(request_id, account, digest)
 };
 
 // The validator pushes ProvenMarkets at once, and after each change.
@@ -163,8 +139,7 @@ struct Certificates {
 
 using TraderMessage =
     std::variant<Hello, LoginRequest, Submit, StatusRequest, UpdatesRequest, DropRequest, AccountRequest,
-                 MarketsRequest, AccountSummaryRequest, PromiseRequest, Subscribe, DigestRequest, SnapshotRequest,
-                 CertificatesRequest, Certificates, MarketsSubscription>;
+                 MarketsRequest, PromiseRequest, Subscribe, CertificatesRequest, Certificates, MarketsSubscription>;
 
 // From the validator.
 
@@ -304,14 +279,23 @@ struct AccountSnapshot {
   AccountView view;
   // The first and last id of each run of client order ids that the chain remembers, ascending. A read returns them
   // only with AccountDetail::with_used_ids.
-  std::vector<std::pair<ClientOrderId, ClientOrderId>> used_id_runs{};
+  std::vector<ClientOrderIdRun> used_id_runs{};
   TUVALO_FIELDS(height, view, used_id_runs)
 };
 
-// One validator's word: no proof covers it.
+struct ProvenAccount {
+  // Of one heartbeat each, ascending. The last is the account's newest. With `pages`, the first has a complete page,
+  // and the account's later updates follow.
+  std::vector<ProvenHeartbeats> proofs;
+  AccountView view;          // Of the last heartbeat, without the open orders.
+  std::vector<Bytes> pages;  // The encoded ListPage of each heartbeat, or none.
+  TUVALO_FIELDS(proofs, view, pages)
+};
+
+// A failure is one validator's word.
 struct AccountReply {
   uint64_t request_id = 0;
-  std::variant<AccountSnapshot, ReadFailure> result;
+  std::variant<ProvenAccount, ReadFailure> result;
   TUVALO_FIELDS(request_id, result)
 };
 
@@ -319,18 +303,6 @@ struct MarketsSnapshot {
   Height height;
   std::vector<MarketView> markets;  // By MarketId.
   TUVALO_FIELDS(height, markets)
-};
-
-struct ProvenAccount {
-  ProvenHeartbeats proof;  // Of one heartbeat.
-  AccountView view;
-  TUVALO_FIELDS(proof, view)
-};
-
-struct ProofReply {
-  uint64_t request_id = 0;
-  ProvenAccount account;
-  TUVALO_FIELDS(request_id, account)
 };
 
 // The markets under StateRoots::markets_hash, by MarketId.
@@ -347,21 +319,9 @@ struct MarketsReply {
   TUVALO_FIELDS(request_id, markets)
 };
 
-// `encoding` is that of an AccountSnapshot.
-inline Hash compute_snapshot_digest(ByteView encoding) {
-  return crypto::compute_tagged_hash("tuvalo/read-snapshot", encoding);
-}
-
-struct DigestReply {
-  uint64_t request_id = 0;
-  Height height;
-  Hash digest{};
-  TUVALO_FIELDS(request_id, height, digest)
-};
-
 using ValidatorMessage =
     std::variant<Disconnect, GenesisReply, EpochProofs, Status, LoginReply, Preconfirmation, Refusals, ProvenUpdates,
                  UpdatesReply, DropReply, AccountReply, MarketsReply, LeaderSchedule, PromiseDeclined, OpenRound,
-                 DigestReply, Certificates, ProvenHeartbeats, ProofReply, ProvenMarkets>;
+                 Certificates, ProvenHeartbeats, ProvenMarkets>;
 
 }  // namespace tuvalo::protocol

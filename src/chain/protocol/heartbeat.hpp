@@ -13,8 +13,8 @@ inline constexpr uint64_t heartbeat_tick_ms = 14;
 inline constexpr uint64_t heartbeat_slot_count = 64;
 // With a block interval added, it is below the delay after which an idle client asks for a status.
 inline constexpr uint64_t heartbeat_period_ms = heartbeat_tick_ms * heartbeat_slot_count;
-// It bounds the work that one account causes in a block.
-inline constexpr size_t max_heartbeat_order_count = 128;
+// Up to this many open orders and runs of used ids, every heartbeat of an account has a complete ListPage.
+inline constexpr size_t max_short_list_count = 128;
 
 // Whether the chain has had a later heartbeat of an account by `time_ms` than one of `heartbeat_time_ms`. Both are the
 // times of blocks.
@@ -27,10 +27,9 @@ struct Heartbeat {
   AccountId account{};
   FixedBytes<16> salt{};
   Height update_height;  // of the account's latest update up to this block
-  // False if the view omits them, because there are more than `max_heartbeat_order_count`.
-  bool has_open_orders = true;
-  Hash view_hash{};
-  TUVALO_FIELDS(account, salt, update_height, has_open_orders, view_hash)
+  Hash view_hash{};      // of its AccountView, without the open orders
+  Hash page_hash{};      // of its ListPage
+  TUVALO_FIELDS(account, salt, update_height, view_hash, page_hash)
   bool operator==(const Heartbeat&) const = default;
 };
 
@@ -38,6 +37,30 @@ struct Heartbeat {
 inline Hash compute_view_hash(ByteView encoding) {
   return crypto::compute_tagged_hash("tuvalo/account-view", encoding);
 }
+
+// The first and the last of some consecutive client order ids.
+using ClientOrderIdRun = std::pair<ClientOrderId, ClientOrderId>;
+
+// An account's open orders and used ids after one block. They can be long, so between two scheduled heartbeats a page
+// holds only the block's changes. Every list is ascending.
+struct ListPage {
+  // Absent if the page is complete. Otherwise it changes the lists of a heartbeat with this `update_height`.
+  std::optional<Height> base_update_height;
+  std::vector<ClientOrderId> changed_ids;  // Those that `open_orders` lacks are no longer open.
+  std::vector<OpenOrderView> open_orders;
+  std::vector<ClientOrderIdRun> used_id_runs;
+  TUVALO_FIELDS(base_update_height, changed_ids, open_orders, used_id_runs)
+  bool operator==(const ListPage&) const = default;
+};
+
+// The order whose change `event` reports.
+std::optional<ClientOrderId> find_client_order_id(const TradingEvent& event);
+
+// Adds `run` to `runs`, none of which may start above it.
+void append_id_run(std::vector<ClientOrderIdRun>& runs, ClientOrderIdRun run);
+
+// `encoding` is that of a ListPage.
+inline Hash compute_page_hash(ByteView encoding) { return crypto::compute_tagged_hash("tuvalo/list-page", encoding); }
 
 inline Hash compute_markets_hash(const std::vector<MarketView>& markets) {
   return crypto::hash_encoded("tuvalo/markets", markets);

@@ -1,5 +1,7 @@
 #include "client/chain_verifier.hpp"
 
+#include "client/page_chain.hpp"
+
 #include "util/assert.hpp"
 
 namespace tuvalo::client {
@@ -174,12 +176,28 @@ Result<> ChainVerifier::verify_heartbeats(const protocol::ProvenHeartbeats& prov
   return {};
 }
 
-Result<> ChainVerifier::verify_account(const protocol::ProvenAccount& proven) {
-  TUVALO_TRY(verify_heartbeats(proven.proof));
-  if (proven.proof.heartbeats.size() != 1 ||
-      proven.proof.heartbeats[0].view_hash != protocol::compute_view_hash(encode(proven.view)))
-    return make_error("an account does not match its heartbeat of height {}", proven.proof.certificate.header.height);
-  return {};
+Result<protocol::AccountSnapshot> ChainVerifier::verify_account(const protocol::AccountId& account,
+                                                                const protocol::ProvenAccount& proven) {
+  const auto& [proofs, view, pages] = proven;
+  if (proofs.size() != std::max<size_t>(pages.size(), 1) || proofs.size() > protocol::max_proven_page_count)
+    return make_error("an account has {} heartbeats and {} pages", proofs.size(), pages.size());
+  PageChain chain;
+  for (size_t index = 0; index < proofs.size(); ++index) {
+    TUVALO_TRY(verify_heartbeats(proofs[index]));
+    const protocol::Height height = proofs[index].certificate.header.height;
+    if (proofs[index].heartbeats.size() != 1 || proofs[index].heartbeats[0].account != account)
+      return make_error("the heartbeat of height {} does not match the read", height);
+    const protocol::Heartbeat& heartbeat = proofs[index].heartbeats[0];
+    if ((index + 1 == proofs.size() && heartbeat.view_hash != protocol::compute_view_hash(encode(view))) ||
+        (!pages.empty() && heartbeat.page_hash != protocol::compute_page_hash(pages[index])))
+      return make_error("an account does not match its heartbeat of height {}", height);
+    if (!pages.empty())
+      TUVALO_TRY(chain.add_page(height, heartbeat.update_height, TUVALO_TRY(decode<protocol::ListPage>(pages[index]))));
+  }
+  protocol::ListPage lists = std::move(chain).take_lists();
+  protocol::AccountSnapshot snapshot{proofs.back().certificate.header.height, view, std::move(lists.used_id_runs)};
+  snapshot.view.open_orders = std::move(lists.open_orders);
+  return snapshot;
 }
 
 Result<protocol::MarketsSnapshot> ChainVerifier::verify_markets(const protocol::ProvenMarkets& proven) {

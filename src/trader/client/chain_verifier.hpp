@@ -45,8 +45,10 @@ class ChainVerifier {
   [[nodiscard]] Result<> verify_updates(const protocol::ProvenUpdates& updates);
   // The heartbeats do.
   [[nodiscard]] Result<> verify_heartbeats(const protocol::ProvenHeartbeats& proven);
-  // The view is that of the one heartbeat, which does.
-  [[nodiscard]] Result<> verify_account(const protocol::ProvenAccount& proven);
+  // The view and the pages are those of `account`'s heartbeats, which do, and no page is missing between the first and
+  // the last. The lists of the result are empty if `proven` has no pages.
+  [[nodiscard]] Result<protocol::AccountSnapshot> verify_account(const protocol::AccountId& account,
+                                                                 const protocol::ProvenAccount& proven);
   // A certified result has their hash.
   [[nodiscard]] Result<protocol::MarketsSnapshot> verify_markets(const protocol::ProvenMarkets& proven);
   // The orders lie in a batch that the round's leader promised. Returns that leader.

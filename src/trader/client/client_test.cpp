@@ -247,6 +247,7 @@ TEST_F(ClientTest, ProvesADropThroughTheOnlyValidatorsThatAnswer) {
 }
 
 TEST_F(ClientTest, AnOrderAfterAQuietPeriodNeedsNoProbe) {
+  chain.loop.run_for(10ms);  // A status follows the login.
   size_t status_count = 0;
   intercept_messages<protocol::Status>(chain, 1, [&](auto&) { return ++status_count > 0; });
   chain.loop.run_for(500ms);
@@ -454,16 +455,12 @@ TEST_F(ClientTest, TradeKeyWorksUntilItIsRevoked) {
 }
 
 TEST_F(ClientTest, ReadsMoveWithTheClientAndFailWithoutAValidator) {
-  chain.has_heartbeats = false;
   std::optional<Result<protocol::AccountSnapshot>> snapshot;
   std::optional<Result<protocol::MarketsSnapshot>> markets;
   chain.loop.silent_ports.insert(ScriptedChain::get_port(0));
   trader.client->read_account(account, [&](const auto& result) { snapshot = result; });
   ASSERT_TRUE(chain.loop.run_until([&] { return snapshot.has_value(); }));
   EXPECT_EQ(snapshot->value().view.balance, protocol::Money(7));
-  EXPECT_EQ(chain.last_account_detail, protocol::AccountDetail::with_used_ids);
-  trader.client->read_account_summary(account, [](const auto&) {});
-  EXPECT_TRUE(chain.loop.run_until([&] { return chain.last_account_detail == protocol::AccountDetail::summary; }));
 
   for (auto& validator : chain.validators) validator.ingress.reset();
   trader.client->read_markets([&](const auto& result) { markets = result; });
@@ -472,14 +469,16 @@ TEST_F(ClientTest, ReadsMoveWithTheClientAndFailWithoutAValidator) {
 }
 
 TEST_F(ClientTest, ReadPastTheQuotaIsRepeatedAndThenFailsWithThatReason) {
-  chain.has_heartbeats = false;
   std::optional<Result<protocol::AccountSnapshot>> snapshot;
   for (const bool does_refusal_end : {true, false}) {
     snapshot.reset();
-    chain.account_read_failure = protocol::ReadFailure::over_quota;
+    intercept_messages<protocol::AccountReply>(chain, chain.validators.size(), [](protocol::AccountReply& reply) {
+      reply.result = protocol::ReadFailure::over_quota;
+      return true;
+    });
     trader.client->read_account(account, [&](const auto& result) { snapshot = result; });
     chain.loop.run_for(1s);
-    if (does_refusal_end) chain.account_read_failure.reset();
+    if (does_refusal_end) chain.loop.filter_server_frame = nullptr;
     ASSERT_TRUE(chain.loop.run_until([&] { return snapshot.has_value(); }));
     ASSERT_EQ(snapshot->has_value(), does_refusal_end);
   }

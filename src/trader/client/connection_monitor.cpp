@@ -86,7 +86,7 @@ bool ConnectionMonitor::is_overloaded() const {
 // Any frame shows that the validator is alive, but only a status or a result keeps the client's height current.
 Instant ConnectionMonitor::get_probe_time(const Demand& demand) const {
   const Instant news_time = std::max(demand.head_time, probe_time_);
-  Instant time = news_time + timeouts_.idle_probe_delay;
+  Instant time = news_time + (demand.needs_new_head ? timeouts_.unresolved_probe_delay : timeouts_.idle_probe_delay);
   if (demand.has_unresolved_work && work_start_time_) {
     time = std::min(time, std::max(news_time, *work_start_time_) + timeouts_.unresolved_probe_delay);
     // Leaders answer a direct client whatever its validator does, and carry its orders meanwhile.

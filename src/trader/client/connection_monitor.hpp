@@ -14,6 +14,7 @@ struct Demand {
   Instant stall_time;                         // When `is_stalled` last became true. A brief stall is no reason to move.
   std::optional<Duration> schedule_interval;  // Set while the validator should push a leader schedule this often.
   std::optional<Instant> leader_frame_time;   // The latest on a link to another validator. Set if one is open.
+  bool needs_new_head = false;  // The validator is about to be left for its lag, and a status may still prevent that.
 };
 
 TUVALO_NAMED_ENUM(MonitorAction, none, send_probe, probe_all_validators, leave_silent, leave_unconfirmed, leave_stalled,

@@ -7,6 +7,7 @@
 #include "client/action_stream.hpp"
 #include "client/client.hpp"
 #include "client/head_tracker.hpp"
+#include "client/heartbeat_monitor.hpp"
 #include "client/order_queue.hpp"
 #include "client/update_stream.hpp"
 
@@ -27,9 +28,7 @@ struct Account {
   uint64_t login_primary_count = 0;  // Session::primary_count_ when the primary answered its login; 0 after a logout.
   protocol::Height update_height;    // Of its latest update that was delivered or missed, or that a login reply named.
   protocol::Height read_height;      // Of the last read that was returned.
-  bool has_heartbeats = false;       // One has come, so the account is registered.
-  std::optional<uint64_t> heartbeat_time_ms;  // The block time of the last one under the current login at the primary,
-                                              // or of a status after that login.
+  HeartbeatMonitor heartbeats;
 };
 
 struct Context {

@@ -56,10 +56,12 @@ std::optional<DropDecision> DropTally::add_vote(ValidatorIndex validator, const 
   const auto found = undecided_.find(account);
   if (found == undecided_.end() || !found->second.voters.insert(validator).second) return std::nullopt;
   Votes& votes = found->second;
-  votes.may_be_unregistered = votes.may_be_unregistered || update_height == protocol::Height(0);
-  DropDecision decision{account, update_height ? DropFinding::complete : DropFinding::not_authorized, height_,
-                        votes.may_be_unregistered};
-  if (update_height && *update_height > votes.delivered_height) {
+  DropDecision decision{account, DropFinding::complete, height_, std::min(votes.delivered_height, height_)};
+  if (!update_height) {
+    decision.finding = DropFinding::not_authorized;
+  } else if (*update_height == protocol::Height(0)) {
+    decision.finding = DropFinding::unregistered;
+  } else if (*update_height > votes.delivered_height) {
     votes.lowest_gap_height = std::min(votes.lowest_gap_height, *update_height);
     decision = {account, DropFinding::gap, votes.lowest_gap_height};
   }

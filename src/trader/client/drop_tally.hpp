@@ -15,16 +15,17 @@ struct DropQuery {
   protocol::Height delivered_height;
 };
 
-// `complete`: the account has no undelivered update up to the request's height. `gap`: it has one.
-// `not_authorized`: the client's key may no longer read it.
-TUVALO_NAMED_ENUM(DropFinding, complete, gap, not_authorized)
+// `complete`: the account is registered, and has no undelivered update up to the request's height. `gap`: it has one.
+// `unregistered`: it has no update at all. `not_authorized`: the client's key may no longer read it.
+TUVALO_NAMED_ENUM(DropFinding, complete, gap, unregistered, not_authorized)
 
 struct DropDecision {
   protocol::AccountId account{};
   DropFinding finding = DropFinding::complete;
-  // For `complete`, the request's height. For `gap`, a lower bound of the undelivered update's height.
+  // For `gap`, a lower bound of the undelivered update's height. Otherwise the request's height.
   protocol::Height height;
-  bool may_be_unregistered = false;  // A validator has named no update at all.
+  // For `complete`: the account was registered at this height.
+  protocol::Height registered_height{};
 };
 
 class DropTally {
@@ -48,8 +49,7 @@ class DropTally {
     protocol::Height delivered_height;
     protocol::Height lowest_gap_height{UINT64_MAX};
     std::set<protocol::ValidatorIndex> voters;
-    std::array<protocol::Stake, 3> stakes;  // By DropFinding.
-    bool may_be_unregistered = false;
+    std::array<protocol::Stake, 4> stakes;  // By DropFinding.
   };
 
   // An empty `update_height` is a refused login.

@@ -1,7 +1,5 @@
-// The client's own validator, number 0, lies about the account or withholds its updates. The account has no
-// heartbeats, so only votes can show it.
-#include <gtest/gtest-spi.h>
-
+// The client's own validator, number 0, lies about the account or withholds its updates, and so do others with up to a
+// third of stake.
 #include "client/client_testing.hpp"
 
 namespace tuvalo::client {
@@ -11,11 +9,12 @@ using protocol::AccountReply;
 using protocol::AccountSnapshot;
 using protocol::Height;
 using protocol::Money;
+using protocol::ProvenAccount;
 using testing::ElementsAre;
 using testing::HasSubstr;
 
 bool forge_balance(AccountReply& reply) {
-  std::get<AccountSnapshot>(reply.result).view.balance = Money(1000);
+  if (auto* proven = std::get_if<ProvenAccount>(&reply.result)) proven->view.balance = Money(1000);
   return true;
 }
 
@@ -23,9 +22,9 @@ struct FaultyValidatorTest : testing::TestWithParam<size_t> {
   ScriptedChain chain{GetParam()};
   const size_t max_faulty_count = (GetParam() - 1) / 3;
   TestClient trader{chain};
-  const protocol::AccountId account = trader.add_account({make_test_key(0)});
+  protocol::AccountId account = trader.add_account({make_test_key(0)});
 
-  FaultyValidatorTest() { chain.has_heartbeats = false; }
+  FaultyValidatorTest() { chain.loop.run_for(1s); }
 
   Result<AccountSnapshot> read_account() {
     std::optional<Result<AccountSnapshot>> snapshot;
@@ -55,15 +54,18 @@ struct FaultyValidatorTest : testing::TestWithParam<size_t> {
 
 INSTANTIATE_TEST_SUITE_P(ValidatorCounts, FaultyValidatorTest, testing::Values(4, 22));
 
-TEST_P(FaultyValidatorTest, AForgedBalanceIsOutvotedWhileAnotherThirdIsSilent) {
+TEST_P(FaultyValidatorTest, AForgedBalanceIsRejectedWhileAnotherThirdIsSilent) {
   intercept_messages<AccountReply>(chain, max_faulty_count, forge_balance);
   silence_last_validators(max_faulty_count);
   EXPECT_EQ(read_account().value().view.balance, Money(7));
 }
 
-TEST_P(FaultyValidatorTest, AForgedHeightIsOutvoted) {
+TEST_P(FaultyValidatorTest, AForgedHeightIsRejected) {
   intercept_messages<AccountReply>(chain, max_faulty_count, [](AccountReply& reply) {
-    std::get<AccountSnapshot>(reply.result).height.value += 30;
+    auto& certified = std::get<ProvenAccount>(reply.result).proofs.back().certificate.header;
+    protocol::ResultHeader header = certified;
+    header.height.value += 30;
+    certified = protocol::Hashed(header);
     return true;
   });
   const Height height = read_account().value().height;
@@ -76,8 +78,8 @@ TEST_P(FaultyValidatorTest, OnlyMoreThanAThirdOfStakeCanCallTheAccountUnknown) {
     return true;
   });
   EXPECT_TRUE(read_account());
-  chain.account_read_failure = protocol::ReadFailure::unknown_account;
-  chain.loop.run_for(1500ms);
+  chain.are_accounts_registered = false;
+  account = trader.add_account({make_test_key(2)});
   EXPECT_THAT(read_account().error().message, HasSubstr("unknown_account"));
 }
 
@@ -130,6 +132,7 @@ TEST_P(FaultyValidatorTest, LongMarketsAreTransferredOnce) {
 
 TEST_P(FaultyValidatorTest, ALargeAccountIsTransferredOnce) {
   chain.open_order_count = 9000;
+  make_update();
   size_t copy_count = 0;
   intercept_messages<AccountReply>(chain, GetParam(), [&](const auto& /*reply*/) { return ++copy_count > 0; });
   EXPECT_EQ(read_account().value().view.open_orders.size(), 9000);
@@ -138,7 +141,8 @@ TEST_P(FaultyValidatorTest, ALargeAccountIsTransferredOnce) {
 }
 
 TEST_P(FaultyValidatorTest, ValidatorsThatWithholdTheCopyDelayOnlyOneRead) {
-  chain.open_order_count = 100;
+  chain.open_order_count = 1000;
+  make_update();
   intercept_messages<AccountReply>(chain, max_faulty_count, [](const auto& /*reply*/) { return false; });
   ASSERT_TRUE(read_account());
   const Instant start_time = chain.loop.get_now();
@@ -146,41 +150,33 @@ TEST_P(FaultyValidatorTest, ValidatorsThatWithholdTheCopyDelayOnlyOneRead) {
   EXPECT_LT(chain.loop.get_now() - start_time, 100ms);
 }
 
-TEST_P(FaultyValidatorTest, OneValidatorAloneDoesNotGiveTheAccount) {
+TEST_P(FaultyValidatorTest, OneValidatorAloneCannotGiveAFalseAnswer) {
   silence_last_validators(GetParam() - 1);
-  const Result<AccountSnapshot> snapshot = read_account();
-  ASSERT_FALSE(snapshot);
-  EXPECT_THAT(snapshot.error().message, HasSubstr("more than a third of stake did not confirm"));
+  const auto deny_account = [](AccountReply& reply) { return (reply.result = protocol::ReadFailure::unknown_account), true; };
+  for (const bool is_halted : {false, true}) {
+    chain.is_halted = is_halted;
+    for (const auto& lie : std::array<std::function<bool(AccountReply&)>, 2>{deny_account, forge_balance}) {
+      intercept_messages<AccountReply>(chain, 1, lie);
+      EXPECT_THAT(read_account().error().message, HasSubstr("the last verified height is"));
+    }
+  }
 }
 
-TEST_P(FaultyValidatorTest, KnownIssueC37AFirstReadOfManyOrdersFailsInAHaltWithOneValidatorLeft) {
-  chain.has_heartbeats = true;
-  chain.open_order_count = protocol::max_heartbeat_order_count + 1;
-  make_update();
+// C37.
+TEST_P(FaultyValidatorTest, AFirstReadOfManyOrdersSucceedsInAHaltWithOneValidatorLeft) {
+  chain.open_order_count = 1000;
+  chain.loop.run_for(1s);
+  for (const size_t order_count : {1200, 700, 900}) {
+    chain.open_order_count = order_count;
+    make_update();
+  }
   silence_last_validators(GetParam() - 1);
   chain.is_halted = true;
   chain.loop.run_for(3s);
-  const Result<AccountSnapshot> snapshot = read_account();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(snapshot) << "C37: the orders cannot be read in the halt", "C37: ");
-}
-
-TEST_P(FaultyValidatorTest, AHaltWithOneValidatorLeftGivesTheLastConfirmedState) {
-  const Height account_height = read_account().value().height;
-  chain.loop.run_for(3s);
-  silence_last_validators(GetParam() - 1);
-  intercept_messages<AccountReply>(chain, 1, forge_balance);
-  const auto run_until_stalled = [&] {
-    chain.is_halted = true;
-    chain.loop.run_for(3s);
-  };
-  run_until_stalled();
   const AccountSnapshot snapshot = read_account().value();
-  EXPECT_EQ(snapshot.height, account_height);
-  EXPECT_EQ(snapshot.view.balance, Money(7));
-
-  for (size_t count = 0; count < protocol::max_expiry_blocks; ++count) make_update();
-  run_until_stalled();
-  EXPECT_FALSE(read_account());
+  EXPECT_EQ(snapshot.height, chain.get_height());
+  ASSERT_EQ(snapshot.view.open_orders.size(), 900);
+  EXPECT_EQ(snapshot.view.open_orders.back().order.client_order_id, 900);
 }
 
 TEST_P(FaultyValidatorTest, AnAccountWhoseLastUpdateOnlyOneValidatorHasCertifiedIsReadInAHalt) {
@@ -192,40 +188,43 @@ TEST_P(FaultyValidatorTest, AnAccountWhoseLastUpdateOnlyOneValidatorHasCertified
   EXPECT_EQ(read_account().value().height, height);
 }
 
-TEST_P(FaultyValidatorTest, DistantValidatorsThatAreNeverAtOneHeightTogetherConfirmReads) {
-  // A round trip spans more blocks than the heights differ by, so replies of different rounds never agree.
+TEST_P(FaultyValidatorTest, TheClientRelaysTheCertificateOfAValidatorThatHasDiedInAHalt) {
+  chain.is_halted = true;
+  for (size_t index = 1; index < GetParam(); ++index) chain.validators[index].stuck_height = chain.get_height();
+  const Height height = make_update();
+  chain.loop.run_for(10ms);
+  chain.validators[0].ingress.reset();
+  chain.loop.run_for(3s);
+  EXPECT_EQ(read_account().value().height, height);
+}
+
+TEST_P(FaultyValidatorTest, DistantValidatorsProveReads) {
   chain.loop.one_way_delay = 125ms;
   chain.validators[0].ingress.reset();
   chain.loop.run_for(10s);
-  chain.loop.filter_server_frame = [](uint16_t port, Bytes& frame) {
-    auto message = decode<protocol::ValidatorMessage>(frame).value();
-    if (auto* reply = std::get_if<AccountReply>(&message))
-      std::get<AccountSnapshot>(reply->result).height.value -= port % 4;
-    frame = encode(message);
-    return true;
-  };
   for (int count = 0; count < 10; ++count) ASSERT_TRUE(read_account());
 }
 
 TEST_P(FaultyValidatorTest, AHaltWithOneValidatorAheadGivesTheEarlierStateUnlessTheAccountChanged) {
   chain.is_halted = true;
-  chain.loop.filter_server_frame = [](uint16_t port, Bytes& frame) {
-    auto message = decode<protocol::ValidatorMessage>(frame).value();
-    auto* reply = std::get_if<AccountReply>(&message);
-    if (reply != nullptr && port != ScriptedChain::get_port(0)) --std::get<AccountSnapshot>(reply->result).height.value;
-    frame = encode(message);
+  std::optional<ProvenAccount> earlier;
+  intercept_messages<AccountReply>(chain, GetParam(), [&](AccountReply& reply) {
+    if (!earlier) earlier = std::get<ProvenAccount>(reply.result);
+    reply.result = *earlier;
     return true;
-  };
+  });
+  const Height height = read_account().value().height;
+  chain.loop.run_for(1s);
   chain.make_block();
   chain.loop.run_for(3s);
-  EXPECT_EQ(read_account().value().height, chain.get_height() - 1);
+  EXPECT_EQ(read_account().value().height, height);
   make_update();
   chain.loop.run_for(3s);
-  // These validators stay behind although they have the certificate.
   EXPECT_FALSE(read_account());
 }
 
 TEST_P(FaultyValidatorTest, AWithheldUpdateArrivesWithinFiveSecondsWhileAnotherThirdIsSilent) {
+  chain.has_heartbeats = false;
   chain.validators[0].is_denying_updates = true;
   intercept_messages<protocol::ProvenUpdates>(chain, 1, [](const auto& /*updates*/) { return false; });
   silence_last_validators(max_faulty_count);
@@ -235,6 +234,7 @@ TEST_P(FaultyValidatorTest, AWithheldUpdateArrivesWithinFiveSecondsWhileAnotherT
 }
 
 TEST_P(FaultyValidatorTest, AnUpdateArrivesAlthoughTheValidatorShowsOldResultsAsNew) {
+  chain.has_heartbeats = false;
   std::deque<protocol::ResultCertificate> certificates;
   {
     TestClient recorder(chain, 2);

@@ -3,9 +3,9 @@
 namespace tuvalo::client {
 
 constexpr Duration max_lag = 1s;
+// An age is the validator's word, so it excuses only this much more.
+constexpr Duration max_excused_age = 500ms;
 constexpr Duration max_wall_clock_error = 1s;
-// The blocks that were in flight during a halt become final long after their times, but new ones follow within this.
-constexpr Duration confirmation_delay = 300ms;
 // The host's clock may run this much faster than the validators'.
 constexpr int64_t drift_divisor = 5'000;
 
@@ -24,21 +24,38 @@ void LagMonitor::on_result(uint64_t time_ms, Instant now) {
   sample_time_ = now;
 }
 
-// Only a recent block ends a suspicion. A high age does not, since a validator could give one every other time.
-bool LagMonitor::detect_lag(uint64_t time_ms, Duration age, Instant now) {
-  if (!time_) return false;
-  const Duration lag = estimate_time(now) - std::chrono::milliseconds(time_ms);
-  if (lag <= max_lag) suspicion_time_.reset();
-  if (lag - age <= max_lag) return false;
-  if (!suspicion_time_) suspicion_time_ = now;
-  if (now - *suspicion_time_ < confirmation_delay) return false;
+Duration LagMonitor::compute_lag(uint64_t time_ms, Instant now) const {
+  return time_ ? estimate_time(now) - std::chrono::milliseconds(time_ms) : Duration::zero();
+}
+
+void LagMonitor::reset_estimate() {
   time_.reset();
   suspicion_time_.reset();
+}
+
+// Only a recent block ends a suspicion. A high age does not, since a validator could give one every other time.
+bool LagMonitor::detect_lag(uint64_t time_ms, Duration age, Instant now) {
+  const Duration lag = compute_lag(time_ms, now);
+  if (lag <= max_lag) suspicion_time_.reset();
+  if (lag - std::min(age, max_excused_age) <= max_lag) return false;
+  if (!suspicion_time_) suspicion_time_ = now;
+  if (now - *suspicion_time_ < confirmation_delay_) return false;
+  reset_estimate();
   return true;
 }
 
+void LagMonitor::on_move(uint64_t time_ms, Instant now) {
+  if (compute_lag(time_ms, now) > max_lag) reset_estimate();
+}
+
+Instant LagMonitor::get_next_deadline(uint64_t time_ms, Instant now) const {
+  if (!time_) return Instant::max();
+  if (suspicion_time_ && now < *suspicion_time_ + confirmation_delay_) return *suspicion_time_ + confirmation_delay_;
+  return now + std::max<Duration>(max_lag + max_excused_age - compute_lag(time_ms, now), 0ms) + 1ms;
+}
+
 bool LagMonitor::is_confirming(Instant now) const {
-  return suspicion_time_ && now - *suspicion_time_ < 2 * confirmation_delay;
+  return suspicion_time_ && now - *suspicion_time_ < 2 * confirmation_delay_;
 }
 
 }  // namespace tuvalo::client

@@ -111,24 +111,20 @@ TEST_F(LaggingValidatorTest, UpdatesMayBeMissingUntilTheNewValidatorHasAnsweredT
   EXPECT_TRUE(chain.loop.run_until([&] { return !trader.client->is_fetching_updates(account); }));
 }
 
-TEST_F(LaggingValidatorTest, NoReadIsOlderThanTheResumedHeight) {
-  const Height stored_height = chain.get_height() + 20;
-  TestClient trader(chain);
-  trader.add_account({.key = make_test_key(0), .resume_after = stored_height});
-  EXPECT_GE(read_account(trader).value().height, stored_height);
-}
-
 TEST_F(LaggingValidatorTest, NoReadIsOlderThanThePreviousOne) {
-  chain.has_heartbeats = false;
   TestClient trader(chain);
   trader.add_account({make_test_key(0)});
-  chain.loop.run_for(500ms);
-  const Height height = read_account(trader).value().height;
-  bool is_stale = true;
+  chain.loop.run_for(1s);
+  std::vector<protocol::ProvenAccount> proofs;
   intercept_messages<protocol::AccountReply>(chain, 1, [&](protocol::AccountReply& reply) {
-    if (std::exchange(is_stale, false)) std::get<protocol::AccountSnapshot>(reply.result).height = height - 1;
+    proofs.push_back(std::get<protocol::ProvenAccount>(reply.result));
+    if (proofs.size() > 2) reply.result = proofs.front();
     return true;
   });
+  const Height first_height = read_account(trader).value().height;
+  chain.loop.run_for(950ms);
+  const Height height = read_account(trader).value().height;
+  ASSERT_GT(height, first_height);
   EXPECT_GE(read_account(trader).value().height, height);
 }
 

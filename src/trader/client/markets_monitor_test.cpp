@@ -1,34 +1,31 @@
 #include "client/markets_monitor.hpp"
 
-#include <gtest/gtest.h>
-
-#include <fstream>
-#include <sstream>
+#include "client/scenario_testing.hpp"
 
 namespace tuvalo::client {
 namespace {
 
+protocol::ResultHeader make_header(const ScenarioStep& step) {
+  protocol::ResultHeader header{.height = protocol::Height(step.get_number(0)), .state_roots = protocol::StateRoots()};
+  header.state_roots->markets_hash[0] = static_cast<uint8_t>(step.get_number(1));
+  if (step.fields.size() > 2) header.time_ms = step.get_number(2);
+  return header;
+}
+
 TEST(MarketsMonitor, FollowsTheSharedScenarios) {
-  std::ifstream file("tests/scenarios/markets-monitor.txt");
   MarketsMonitor monitor;
-  size_t result_count = 0;
-  for (std::string line; std::getline(file, line);) {
-    std::string event;
-    std::string expected;
-    protocol::ResultHeader header;
-    int hash_byte = 0;
-    int64_t now_ms = 0;
-    std::istringstream(line) >> event >> header.height.value >> hash_byte >> header.time_ms >> now_ms >> expected;
-    header.state_roots = protocol::StateRoots();
-    header.state_roots->markets_hash[0] = static_cast<uint8_t>(hash_byte);
-    if (event == "start") monitor = {};
-    if (event == "move") monitor.reset_deadline();
-    if (event == "push") monitor.on_push(header);
-    if (event != "result") continue;
-    EXPECT_EQ(monitor.detect_withholding(header, 500ms, Instant(now_ms * 1ms)), expected == "withheld") << line;
-    ++result_count;
-  }
-  EXPECT_GT(result_count, 0);
+  run_scenarios("markets-monitor", [&](const ScenarioStep& step) {
+    if (step.event == "start") {
+      monitor = {};
+    } else if (step.event == "move") {
+      monitor.reset_deadline();
+    } else if (step.event == "push") {
+      monitor.on_push(make_header(step));
+    } else {
+      const Instant now(std::chrono::milliseconds(step.get_number(3)));
+      EXPECT_EQ(monitor.detect_withholding(make_header(step), 500ms, now), step.fields.at(4) == "withheld");
+    }
+  });
 }
 
 }  // namespace

@@ -100,17 +100,15 @@ void Recovery::restart_check_timer() {
 }
 
 // Without heartbeats nothing shows that the primary withholds an account's newest update, so other validators are asked
-// for its height. A block's updates precede its heartbeats, hence the second period.
+// for its height.
 void Recovery::queue_update_checks() {
   if (drop_rounds_.size() >= max_check_round_count) return;
   if (next_checked_account_ == 0) check_height_ = certified_height_;
   for (; next_checked_account_ < context_.accounts.size(); ++next_checked_account_) {
     if (drop_queue_.size() >= protocol::max_request_account_count) return;
     const Account& account = context_.accounts[next_checked_account_];
-    const std::optional<uint64_t>& time_ms = account.heartbeat_time_ms;
-    const bool is_covered = time_ms && !protocol::is_heartbeat_superseded(*time_ms + protocol::heartbeat_period_ms,
-                                                                          context_.head.get_time_ms());
-    if (!is_covered && account.stream && account.is_authorized != false && !account.stream->has_proven_gap())
+    if (!account.heartbeats.is_watching() && account.stream && account.is_authorized != false &&
+        !account.stream->has_proven_gap())
       prove_drops(next_checked_account_);
   }
   next_checked_account_ = 0;

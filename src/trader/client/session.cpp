@@ -84,16 +84,18 @@ Demand Session::get_demand() {
   const auto oldest = orders_.find_oldest_unanswered(context_.head.get_height());
   return {oldest ? std::optional(oldest->send_time) : std::nullopt,
           orders_.get_unresolved_count() > 0 || reader_.is_busy() || state_ == ClientState::connecting ||
-              is_stall_doubtful() || lag_monitor_.is_confirming(context_.get_now()),
+              is_stall_doubtful(),
           is_primary_stalled_ || state_ == ClientState::connecting,
           status_time_,
           stall_time_,
           leader_links_.is_usable() ? std::optional(block_interval_) : std::nullopt,
-          leader_links_.get_frame_time()};
+          leader_links_.get_frame_time(),
+          lag_monitor_.is_confirming(context_.get_now())};
 }
 
 void Session::poll() {
   watch_primary();
+  watch_lag();
   probe_other_validator();
   release_held_reads(context_.get_now() - max_read_hold);
   if (synchronizer_.is_busy()) poll_synchronizer();
@@ -165,6 +167,18 @@ void Session::watch_primary() {
   }
 }
 
+// The validator chooses when it sends, so a timer drives this check too. Results queue behind a long reply.
+void Session::watch_lag() {
+  Link* primary = connector_.get_primary();
+  if (primary == nullptr || transfer_time_ > context_.get_now() - slow_read_duration) return;
+  if (const Result<> checked = check_lag(); !checked) {
+    on_close(*primary, {fmt::format("leaving validator {}: {}", *primary->get_validator(), checked.error().message)});
+    resend_height_ = context_.head.get_height() + 1;
+    return;
+  }
+  set_timer(lag_monitor_.get_next_deadline(context_.head.get_time_ms(), context_.get_now()));
+}
+
 void Session::probe_other_validator() {
   if (connector_.get_primary() == nullptr || orders_.get_unresolved_count() == 0) return;
   const Duration timeout = monitor_.scale_timeout(context_.options.timeouts.lag);
@@ -201,7 +215,8 @@ void Session::adopt_primary(Link& link) {
   ++primary_count_;
   is_primary_new_ = true;
   login_retries_.clear();
-  for (Account& account : context_.accounts) account.heartbeat_time_ms.reset();
+  for (Account& account : context_.accounts) account.heartbeats.on_logout();
+  if (primary_count_ > 1) lag_monitor_.on_move(context_.head.get_time_ms(), context_.get_now());
   markets_monitor_.reset_deadline();
   recovery_.restart_check_timer();
 }

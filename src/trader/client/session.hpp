@@ -74,6 +74,7 @@ class Session final : public Client,
   void set_timer(Instant deadline);
   Demand get_demand();
   void watch_primary();
+  void watch_lag();
   void probe_other_validator();
   void leave_lagging_primary(protocol::ValidatorIndex better_validator);
   // Results queue behind a long reply, so an order that followed it at once would count its expiry from an old height.
@@ -136,11 +137,17 @@ class Session final : public Client,
   Result<> handle(Link& link, const protocol::Certificates& reply);
   Result<> handle(Link& link, const protocol::ProvenHeartbeats& proven);
   Result<> handle(Link& link, protocol::ProvenMarkets& proven);
-  // These four fail if the primary must be left.
+  // These five fail if the primary must be left.
   Result<> check_primary_status(const protocol::Status& status);
-  Result<> check_pushed_head(Link& primary, Duration age_sample_interval);
-  Result<> check_lag(Duration age);
+  // `previous_time_ms` is the head's block time before the push.
+  Result<> check_pushed_head(Link& primary, uint64_t previous_time_ms, Duration age_sample_interval);
+  Result<> check_lag();
+  // The primary must have pushed all heartbeats up to the block time `time_ms`.
+  Result<> check_heartbeats(uint64_t time_ms);
   Result<> check_markets(const protocol::ResultHeader& header);
+  // Its status starts the period of each account that has logged in, or shows that a heartbeat was withheld.
+  void request_heartbeat_check();
+  void mark_registered(AccountIndex account, protocol::Height height);
   bool needs_drop_statements(const Account& account) const;
   bool is_known_epoch(protocol::Epoch epoch) const { return context_.get_verifier().find_committee(epoch) != nullptr; }
   void advance_head(const protocol::Hashed<protocol::ResultHeader>& header, Instant time);

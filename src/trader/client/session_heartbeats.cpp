@@ -7,8 +7,8 @@ constexpr Duration idle_age_sample_interval = 4s;
 // Above this age of a pushed result, the validator must state it.
 constexpr Duration max_unsampled_age = 1s;
 constexpr Duration min_age_sample_interval = 300ms;
-// A validator that states higher ages counts as stalled. One that only pushes old results would never be left.
-constexpr Duration max_pushed_age = 2s;
+// In block time. A reply to UpdatesRequest can be a little ahead of the pushes.
+constexpr uint64_t max_push_delay_ms = 300;
 // In block time. It bounds the passes over the accounts.
 constexpr uint64_t heartbeat_check_interval_ms = 100;
 // Validators push the markets at most 100 ms after a change.
@@ -19,60 +19,87 @@ Result<> Session::handle(Link& link, const protocol::ProvenHeartbeats& proven) {
   if (&link != connector_.get_primary() || !is_known_epoch(header.epoch)) return {};
   TUVALO_TRY(context_.get_verifier().verify_heartbeats(proven));
   relay_.add_certificate(proven.certificate);
+  const uint64_t previous_time_ms = context_.head.get_time_ms();
   advance_head(header, context_.get_now());
   for (const protocol::Heartbeat& heartbeat : proven.heartbeats) {
     const std::optional<AccountIndex> index = context_.find_account_index(heartbeat.account);
     if (!index) continue;
     Account& account = context_.accounts[*index];
-    account.has_heartbeats = true;
-    account.heartbeat_time_ms = std::max(account.heartbeat_time_ms.value_or(0), header.time_ms);
+    account.heartbeats.on_heartbeat(header.height, header.time_ms);
     account.update_height = std::max(account.update_height, heartbeat.update_height);
     account.stream->add_heartbeat(header.height, heartbeat.update_height);
     deliver_kept_updates(*index);
   }
   is_review_due_ = true;
   TUVALO_TRY(check_markets(header));
-  return check_pushed_head(link, idle_age_sample_interval);
+  return check_pushed_head(link, previous_time_ms, idle_age_sample_interval);
 }
 
-Result<> Session::check_pushed_head(Link& primary, Duration age_sample_interval) {
+Result<> Session::check_pushed_head(Link& primary, uint64_t previous_time_ms, Duration age_sample_interval) {
   const Duration age = context_.head.get_age(context_.get_now());
   if (context_.head.get_extrapolation() >= (age > max_unsampled_age ? min_age_sample_interval : age_sample_interval))
     primary.request_certified_status();
-  return check_lag(std::min(age, max_pushed_age));
+  TUVALO_TRY(check_lag());
+  if (context_.head.get_time_ms() == previous_time_ms) return {};
+  return check_heartbeats(previous_time_ms - std::min(previous_time_ms, max_push_delay_ms));
 }
 
-Result<> Session::check_lag(Duration age) {
-  if (!lag_monitor_.detect_lag(context_.head.get_time_ms(), age, context_.get_now())) return {};
-  return make_error("its newest block, of height {}, is well over {} ms old by the client's clock",
-                    context_.head.get_height(), age / 1ms);
+Result<> Session::check_lag() {
+  const Instant now = context_.get_now();
+  const HeadTracker& head = context_.head;
+  // It backs off with the other timeouts, since a client that is itself too slow sees a lag at every validator.
+  lag_monitor_.set_confirmation_delay(monitor_.get_connect_timeout() * 3 / 5);
+  if (!lag_monitor_.detect_lag(head.get_time_ms(), head.get_age(now), now)) return {};
+  monitor_.increase_backoff(now);
+  return make_error("it shows no recent block: height {} is too old by the client's clock, and has the age {} ms",
+                    head.get_height(), head.get_age(now) / 1ms);
 }
 
 // A validator pushes a block's heartbeats before any later message, so its status shows which ones it owes.
 Result<> Session::check_primary_status(const protocol::Status& status) {
   const HeadTracker& head = context_.head;
-  TUVALO_TRY(check_lag(head.get_age(context_.get_now())));
+  TUVALO_TRY(check_lag());
   if (status.certificate && is_known_epoch(status.certificate->header.epoch))
     TUVALO_TRY(check_markets(status.certificate->header));
   if (status.height < head.get_height() || head.get_time_ms() < next_heartbeat_check_ms_) return {};
-  next_heartbeat_check_ms_ = head.get_time_ms() + heartbeat_check_interval_ms;
   for (Account& account : context_.accounts) {
-    // A registered account is owed one within a period of its login.
     const bool is_logged_in = account.login_primary_count == primary_count_ && account.is_authorized == true;
-    if (!account.heartbeat_time_ms && account.has_heartbeats && is_logged_in && status.height == head.get_height())
-      account.heartbeat_time_ms = head.get_time_ms();
-    if (account.heartbeat_time_ms &&
-        protocol::is_heartbeat_superseded(*account.heartbeat_time_ms, head.get_time_ms())) {
+    if (is_logged_in && status.height == head.get_height())
+      account.heartbeats.on_status(head.get_height(), head.get_time_ms());
+  }
+  return check_heartbeats(head.get_time_ms());
+}
+
+Result<> Session::check_heartbeats(uint64_t time_ms) {
+  if (time_ms < next_heartbeat_check_ms_) return {};
+  next_heartbeat_check_ms_ = time_ms + heartbeat_check_interval_ms;
+  for (AccountIndex index = 0; index < context_.accounts.size(); ++index) {
+    Account& account = context_.accounts[index];
+    const HeartbeatFinding finding = account.heartbeats.check_heartbeats(time_ms);
+    if (finding == HeartbeatFinding::missing) recovery_.prove_drops(index);
+    if (finding == HeartbeatFinding::withheld) {
       return make_error("it has withheld a heartbeat of account {} up to height {}",
-                        crypto::format_account_id(account.id), status.height);
+                        crypto::format_account_id(account.id), context_.head.get_height());
     }
   }
   return {};
 }
 
+void Session::request_heartbeat_check() {
+  Link* primary = connector_.get_primary();
+  if (primary != nullptr && std::exchange(next_heartbeat_check_ms_, 0) != 0)
+    primary->send(protocol::StatusRequest{context_.head.get_height()});
+}
+
+void Session::mark_registered(AccountIndex account, protocol::Height height) {
+  HeartbeatMonitor& heartbeats = context_.accounts[account].heartbeats;
+  if (heartbeats.is_missing()) request_heartbeat_check();
+  heartbeats.on_registered(height);
+}
+
 // A direct client has its links already, and gets statements sooner. In a stall no heartbeat comes.
 bool Session::needs_drop_statements(const Account& account) const {
-  return !account.has_heartbeats || account.is_authorized == false || leader_links_.is_enabled() ||
+  return !account.heartbeats.is_registered() || account.is_authorized == false || leader_links_.is_enabled() ||
          state_ == ClientState::stalled;
 }
 

@@ -5,10 +5,11 @@ namespace tuvalo::client {
 namespace {
 
 using protocol::AccountDetail;
+using protocol::AccountReply;
 using protocol::AccountSnapshot;
 using protocol::Height;
 using protocol::Money;
-using protocol::ProofReply;
+using protocol::ProvenAccount;
 using protocol::ProvenHeartbeats;
 using protocol::ValidatorMessage;
 using testing::ElementsAre;
@@ -68,9 +69,9 @@ struct HeartbeatTest : testing::Test {
       chain.loop.silent_ports.insert(ScriptedChain::get_port(index));
   }
 
-  void expect_forged_read_is_rejected(const std::string& cause, const std::function<void(ProofReply&)>& forge) {
-    intercept_messages<ProofReply>(chain, 2, [&](ProofReply& reply) {
-      forge(reply);
+  void expect_forged_read_is_rejected(const std::string& cause, const std::function<void(ProvenAccount&)>& forge) {
+    intercept_messages<AccountReply>(chain, 2, [&](AccountReply& reply) {
+      forge(std::get<ProvenAccount>(reply.result));
       return true;
     });
     const AccountSnapshot snapshot = read_account(trader).value();
@@ -83,7 +84,7 @@ struct HeartbeatTest : testing::Test {
   // The true reply to a read of `detail`.
   protocol::ProvenAccount record_proof(TestClient& reader, const protocol::AccountId& subject, AccountDetail detail) {
     std::optional<protocol::ProvenAccount> proven;
-    intercept_messages<ProofReply>(chain, 1, [&](const ProofReply& reply) { return (proven = reply.account), true; });
+    intercept_messages<AccountReply>(chain, 1, [&](const AccountReply& reply) { return (proven = std::get<ProvenAccount>(reply.result)), true; });
     reader.client->read_account(subject, detail, [](const auto& /*snapshot*/) {});
     chain.loop.run_for(50ms);
     chain.loop.filter_server_frame = nullptr;
@@ -194,16 +195,35 @@ TEST_F(HeartbeatTest, AValidatorThatWithholdsHeartbeatsTooIsLeftWithinTwoSeconds
   EXPECT_THAT(trader.update_heights, ElementsAre(height));
 }
 
-TEST_F(HeartbeatTest, AValidatorThatNeverSendsAHeartbeatHidesNoUpdate) {
+// C61. It also signs that the account has no update, and so is not registered.
+TEST_F(HeartbeatTest, AFirstValidatorThatNeverSendsAHeartbeatIsLeftWithinTwoSeconds) {
+  make_update();
   chain.validators[0].is_denying_updates = true;
   filter_own_messages([](const auto& message) {
     return !is_of<protocol::ProvenUpdates>(message) && !is_of<ProvenHeartbeats>(message);
   });
-  TestClient other(chain, 2);
-  other.add_account({make_test_key(0)});
-  const Height height = make_update();
-  ASSERT_TRUE(chain.loop.run_until([&] { return !other.update_heights.empty(); }, 4500ms));
-  EXPECT_THAT(other.update_heights, ElementsAre(height));
+  for (const bool has_update : {false, true}) {
+    TestClient other(chain, 2);
+    other.add_account({make_test_key(0)});
+    const std::vector<Height> heights = has_update ? std::vector{make_update()} : std::vector<Height>();
+    chain.loop.run_for(2s);
+    EXPECT_THAT(other.errors, ElementsAre(HasSubstr("withheld a heartbeat")));
+    EXPECT_EQ(other.update_heights, heights);
+  }
+}
+
+// The pushes of another account keep the client's head recent, and no status shows the validator's newest block.
+TEST_F(HeartbeatTest, AValidatorThatWithholdsOneAccountAndUnderstatesItsHeightIsLeftWithinTwoSeconds) {
+  const protocol::AccountId busy_account = trader.add_account({make_test_key(1)});
+  filter_own_messages([](ValidatorMessage& message) {
+    if (auto* status = std::get_if<protocol::Status>(&message)) *status = {status->state, status->epoch, Height(1)};
+    return !is_of<ProvenHeartbeats>(message);
+  });
+  for (int step = 0; step < 40; ++step) {
+    chain.deposits = {busy_account};
+    chain.loop.run_for(50ms);
+  }
+  EXPECT_THAT(trader.errors, ElementsAre(HasSubstr("withheld a heartbeat")));
 }
 
 TEST_F(HeartbeatTest, AValidatorThatShowsOneOldResultAsNewIsLeftWithinTwoSeconds) {
@@ -219,7 +239,7 @@ TEST_F(HeartbeatTest, AValidatorThatShowsOneOldResultAsNewIsLeftWithinTwoSeconds
   EXPECT_THAT(trader.update_heights, ElementsAre(height));
 }
 
-// The validator relays the true chain at half its pace.
+// C63. The validator relays the true chain at half its pace, and its ages are true.
 TEST_F(HeartbeatTest, AValidatorThatReplaysTheChainSlowlyIsLeftWhateverItsStatusesSay) {
   const std::array<std::function<bool(protocol::Status&)>, 6> lies{
       [](auto& status) { return --status.height.value, true; },
@@ -244,7 +264,7 @@ TEST_F(HeartbeatTest, AValidatorThatReplaysTheChainSlowlyIsLeftWhateverItsStatus
       chain.loop.server_delays[ScriptedChain::get_port(0)] = chain.loop.get_now() - start_time;
       chain.deposits = {account};
       chain.loop.run_for(50ms);
-      ASSERT_LE(chain.get_height(), std::max(start_height, *victim.client->get_delivered_height(account)) + 70)
+      ASSERT_LE(chain.get_height(), std::max(start_height, *victim.client->get_delivered_height(account)) + 40)
           << index;
     }
     EXPECT_NE(victim.client->get_status().validator, 0) << index;
@@ -253,8 +273,8 @@ TEST_F(HeartbeatTest, AValidatorThatReplaysTheChainSlowlyIsLeftWhateverItsStatus
 }
 
 // It answers each request at once with the last result that it has shown, and gives updates ever later.
-TEST_F(HeartbeatTest, AValidatorThatUnderstatesAgesHidesAnUpdateForUnderTwoSeconds) {
-  for (const uint64_t age_ms : {0, 501}) {
+TEST_F(HeartbeatTest, AValidatorHidesAnUpdateForUnderTwoSecondsWhateverAgeItGives) {
+  for (const uint64_t age_ms : {0, 501, 1900, 60000}) {
     chain.loop.filter_server_frame = nullptr;
     trader.client.reset();
     TestClient victim(chain, age_ms);
@@ -304,7 +324,7 @@ TEST_F(HeartbeatTest, AForgedHeartbeatDropsNoSavedOrder) {
 }
 
 TEST_F(HeartbeatTest, OneValidatorProvesTheAccountAndTheMarkets) {
-  chain.open_order_count = protocol::max_heartbeat_order_count;
+  chain.open_order_count = protocol::max_short_list_count;
   const Height height = make_update();
   const AccountSnapshot snapshot = read_account(trader).value();
   EXPECT_EQ(snapshot.height, height);
@@ -340,23 +360,65 @@ TEST_F(HeartbeatTest, AFirstReadSucceedsInAHaltWithOneValidatorLeft) {
   }
 }
 
-TEST_F(HeartbeatTest, ALongListOfOrdersIsConfirmedByVotesAndItsSummaryIsProven) {
-  chain.open_order_count = protocol::max_heartbeat_order_count + 1;
-  make_update();
-  EXPECT_EQ(read_account(trader, AccountDetail::summary).value().view.balance, Money(7));
+TEST_F(HeartbeatTest, OneValidatorProvesLongListsAfterEveryUpdate) {
+  for (size_t step = 0; step < 40; ++step) {
+    chain.open_order_count = 500 + 10 * step;
+    const Height height = make_update();
+    chain.loop.run_for(10ms);
+    const AccountSnapshot snapshot = read_account(trader, AccountDetail::with_used_ids).value();
+    EXPECT_GE(snapshot.height, height);
+    EXPECT_THAT(snapshot.view.open_orders, SizeIs(chain.open_order_count));
+    EXPECT_THAT(snapshot.used_id_runs, ElementsAre(protocol::ClientOrderIdRun(1, chain.open_order_count)));
+    chain.loop.run_for(40ms);
+  }
+  EXPECT_THAT(record_proof(trader, account, AccountDetail::summary).pages, IsEmpty());
   EXPECT_EQ(other_frame_count, 0);
-  EXPECT_THAT(read_account(trader).value().view.open_orders, SizeIs(chain.open_order_count));
+}
+
+TEST_F(HeartbeatTest, AForgedOrMissingPageIsRejected) {
+  const auto erase_page = [](ProvenAccount& reply, ptrdiff_t index) {
+    reply.proofs.erase(reply.proofs.begin() + index);
+    reply.pages.erase(reply.pages.begin() + index);
+  };
+  const std::array<std::pair<std::string, std::function<void(ProvenAccount&)>>, 6> forgeries{
+      {{"does not match its heartbeat", [](auto& reply) { reply.pages.at(0).at(20) ^= 1; }},
+       {"does not follow", [&](auto& reply) { erase_page(reply, 0); }},
+       {"does not follow", [&](auto& reply) { erase_page(reply, 1); }},
+       {"does not match the read", [&](auto& reply) { erase_page(reply, std::ssize(reply.pages) - 1); }},
+       {"heartbeats and", [](auto& reply) { reply.pages.pop_back(); }},
+       {"heartbeats and", [](auto& reply) { reply = {}; }}}};
+  chain.open_order_count = 500;
+  for (const auto& [cause, forge] : forgeries) {
+    chain.loop.filter_server_frame = nullptr;
+    chain.loop.run_for(1s);
+    TestClient reader(chain, 2);
+    reader.add_account({make_test_key(0)});
+    // With no time between them, none of these blocks has a scheduled heartbeat.
+    chain.make_block();
+    for (int count = 0; count < 3; ++count) {
+      ++chain.open_order_count;
+      make_update();
+    }
+    chain.loop.run_for(5ms);
+    intercept_messages<AccountReply>(chain, 2, [&](AccountReply& reply) {
+      auto& proven = std::get<ProvenAccount>(reply.result);
+      if (proven.pages.size() > 2) forge(proven);
+      return true;
+    });
+    EXPECT_THAT(read_account(reader).value().view.open_orders, SizeIs(chain.open_order_count));
+    EXPECT_THAT(reader.errors, testing::Contains(HasSubstr(cause)));
+  }
 }
 
 TEST_F(HeartbeatTest, AForgedViewIsRejected) {
   expect_forged_read_is_rejected("does not match its heartbeat",
-                                 [](ProofReply& reply) { reply.account.view.balance = Money(1000); });
+                                 [](ProvenAccount& reply) { reply.view.balance = Money(1000); });
 }
 
 TEST_F(HeartbeatTest, AForgedViewWithItsHashIsRejected) {
-  expect_forged_read_is_rejected("not under the result", [](ProofReply& reply) {
-    reply.account.view.balance = Money(1000);
-    reply.account.proof.heartbeats.at(0).view_hash = protocol::compute_view_hash(encode(reply.account.view));
+  expect_forged_read_is_rejected("not under the result", [](ProvenAccount& reply) {
+    reply.view.balance = Money(1000);
+    reply.proofs.back().heartbeats.at(0).view_hash = protocol::compute_view_hash(encode(reply.view));
   });
 }
 
@@ -364,40 +426,34 @@ TEST_F(HeartbeatTest, AProofOfAnotherAccountIsRejected) {
   TestClient other(chain, 2);
   const protocol::AccountId other_account = other.add_account({make_test_key(1)});
   chain.loop.run_for(1s);
-  const protocol::ProvenAccount proven = record_proof(other, other_account, AccountDetail::summary);
-  expect_forged_read_is_rejected("does not match the read", [&](ProofReply& reply) { reply.account = proven; });
+  const protocol::ProvenAccount proven = record_proof(other, other_account, AccountDetail::with_open_orders);
+  expect_forged_read_is_rejected("does not match the read", [&](ProvenAccount& reply) { reply = proven; });
 }
 
 TEST_F(HeartbeatTest, AProofFromBeforeTheLatestUpdateIsRejected) {
-  const protocol::ProvenAccount proven = record_proof(trader, account, AccountDetail::summary);
+  const protocol::ProvenAccount proven = record_proof(trader, account, AccountDetail::with_open_orders);
   make_update();
   chain.loop.run_for(10ms);
-  expect_forged_read_is_rejected("does not match the read", [&](ProofReply& reply) { reply.account = proven; });
+  expect_forged_read_is_rejected("does not match the read", [&](ProvenAccount& reply) { reply = proven; });
 }
 
 TEST_F(HeartbeatTest, AProofWithoutTheOrdersDoesNotPassForAnEmptyList) {
-  chain.open_order_count = protocol::max_heartbeat_order_count + 1;
+  chain.open_order_count = protocol::max_short_list_count + 1;
   chain.is_halted = true;
   make_update();
   const protocol::ProvenAccount proven = record_proof(trader, account, AccountDetail::summary);
-  filter_own_messages([&](ValidatorMessage& message) {
-    if (const auto* reply = std::get_if<protocol::DigestReply>(&message))
-      message = ProofReply{reply->request_id, proven};
-    return true;
-  });
-  EXPECT_THAT(read_account(trader).value().view.open_orders, SizeIs(chain.open_order_count));
-  EXPECT_THAT(trader.errors, testing::Contains(HasSubstr("does not match the read")));
+  expect_forged_read_is_rejected("does not match the read", [&](ProvenAccount& reply) { reply = proven; });
 }
 
 TEST_F(HeartbeatTest, ASupersededProofIsNotReturned) {
-  const protocol::ProvenAccount proven = record_proof(trader, account, AccountDetail::summary);
+  const protocol::ProvenAccount proven = record_proof(trader, account, AccountDetail::with_open_orders);
   chain.loop.run_for(2s);
-  intercept_messages<ProofReply>(chain, 2, [&](ProofReply& reply) { return (reply.account = proven), true; });
-  EXPECT_GT(read_account(trader).value().height, proven.proof.certificate.header.height);
+  intercept_messages<AccountReply>(chain, 2, [&](AccountReply& reply) { return (reply.result = proven), true; });
+  EXPECT_GT(read_account(trader).value().height, proven.proofs.back().certificate.header.height);
 }
 
 TEST_F(HeartbeatTest, ValidatorsThatWithholdProofsDelayOnlyOneRead) {
-  intercept_messages<ProofReply>(chain, 2, [](const auto& /*reply*/) { return false; });
+  intercept_messages<AccountReply>(chain, 2, [](const auto& /*reply*/) { return false; });
   ASSERT_TRUE(read_account(trader));
   const Instant start_time = chain.loop.get_now();
   ASSERT_TRUE(read_account(trader));

@@ -39,8 +39,6 @@ Result<> Session::on_message(Link& link, protocol::ValidatorMessage& message) {
   return std::visit(Overloaded{[&](protocol::DropReply& reply) { return recovery_.on_drop_reply(link, reply); },
                                [&](protocol::AccountReply& reply) { return read(reply); },
                                [&](protocol::MarketsReply& reply) { return read(reply); },
-                               [&](protocol::ProofReply& reply) { return read(reply); },
-                               [&](protocol::DigestReply& reply) { return read(reply); },
                                [&](auto& other) -> Result<> {
                                  // The link handles the rest.
                                  if constexpr (requires { this->handle(link, other); }) return handle(link, other);
@@ -124,6 +122,7 @@ Result<> Session::handle(Link& link, const protocol::LoginReply& reply) {
       report_login(account, true);
     }
   }
+  if (is_primary && link.has_all_logins()) request_heartbeat_check();
   leader_links_.on_login_reply(link, orders_.get_unresolved_count() > 0);
   return {};
 }
@@ -135,7 +134,7 @@ void Session::handle_login_refusal(Link& link, AccountIndex index, const protoco
   if (!is_logout) recovery_.on_login_refused(link, index);
   if (&link != connector_.get_primary()) return;
   Account& account = context_.accounts[index];
-  account.heartbeat_time_ms.reset();
+  account.heartbeats.on_logout();
   if (is_logout) account.login_primary_count = 0;
   if (is_logout && !std::exchange(account.is_renewing_login, true)) return link.log_in({&index, 1});
   schedule_login_retry(index);
@@ -242,12 +241,15 @@ Result<> Session::handle(Link& link, const protocol::ProvenUpdates& updates) {
   if (!is_known_epoch(header.epoch)) return {};
   TUVALO_TRY(context_.get_verifier().verify_updates(updates));
   relay_.add_certificate(updates.certificate);
+  const uint64_t previous_time_ms = context_.head.get_time_ms();
   advance_head(header, context_.get_now());
   if (&link == connector_.get_primary() && header.height == context_.head.get_height())
-    TUVALO_TRY(check_pushed_head(link, age_sample_interval));
+    TUVALO_TRY(check_pushed_head(link, previous_time_ms, age_sample_interval));
   for (const protocol::AccountUpdate& update : updates.updates) {
     const std::optional<AccountIndex> account = context_.find_account_index(update.account);
     if (!account) continue;
+    if (update.is_registered)
+      mark_registered(*account, update.previous_height == Height(0) ? update.height : update.previous_height);
     if (context_.accounts[*account].stream->accept(header, update)) {
       deliver(*account, header, update);
     } else if (!update.is_registered) {
@@ -325,8 +327,11 @@ void Session::resolve_order(Bundle& bundle, size_t order_index) {
 
 void Session::on_drop_decision(AccountIndex account, const DropDecision& decision) {
   UpdateStream& stream = *context_.accounts[account].stream;
-  if (decision.finding == DropFinding::complete) stream.advance(std::min(decision.height, context_.head.get_height()));
-  if (decision.may_be_unregistered) stream.add_unregistered_height(decision.height);
+  const bool is_unregistered = decision.finding == DropFinding::unregistered;
+  if (is_unregistered || decision.finding == DropFinding::complete)
+    stream.advance(std::min(decision.height, context_.head.get_height()));
+  if (is_unregistered) stream.add_unregistered_height(decision.height);
+  if (decision.finding == DropFinding::complete) mark_registered(account, decision.registered_height);
   if (decision.finding == DropFinding::gap) stream.add_proven_gap(decision.height);
   if (decision.finding == DropFinding::not_authorized) unreadable_accounts_[account] = decision.height;
   deliver_kept_updates(account);

@@ -34,7 +34,6 @@ struct SlowLinkTest : testing::Test, net::Loop, net::Network {
   TestClient trader{chain};
 
   SlowLinkTest() {
-    chain.has_heartbeats = false;
     const ClientOptions options{.verifier = ChainVerifier::create(chain.genesis).value()};
     trader.client = start_client(options, {*this, chain.loop, trader.random, trader}).value();
   }
@@ -75,20 +74,14 @@ struct SlowLinkTest : testing::Test, net::Loop, net::Network {
 
 TEST_F(SlowLinkTest, AReadWaitsForAReplyThatIsArriving) {
   const protocol::AccountId account = trader.add_account({make_test_key(0)});
-  delay_messages<protocol::AccountReply>(3s);
-  expect_read_to_succeed(account);
-}
-
-TEST_F(SlowLinkTest, AReadWaitsForAProofThatIsArriving) {
-  chain.has_heartbeats = true;
-  const protocol::AccountId account = trader.add_account({make_test_key(0)});
   chain.loop.run_for(1s);
-  delay_messages<protocol::ProofReply>(3s);
+  delay_messages<protocol::AccountReply>(3s);
   expect_read_to_succeed(account);
 }
 
 TEST_F(SlowLinkTest, AnOrderThatFollowsASlowReadExecutes) {
   const protocol::AccountId account = trader.add_account({make_test_key(0)});
+  chain.loop.run_for(1s);
   delay_messages<protocol::AccountReply>(3s);
   trader.client->read_account(account, [&](const auto& /*snapshot*/) { trader.submit(account); });
   ASSERT_TRUE(chain.loop.run_until([&] { return !trader.submitted.empty(); }));
@@ -96,12 +89,12 @@ TEST_F(SlowLinkTest, AnOrderThatFollowsASlowReadExecutes) {
   EXPECT_EQ(trader.saved, trader.submitted);
 }
 
-TEST_F(SlowLinkTest, AReadEndsAlthoughRepliesThatNeverAgreeKeepArriving) {
+TEST_F(SlowLinkTest, AReadEndsAlthoughUselessRepliesKeepArriving) {
   const protocol::AccountId account = trader.add_account({make_test_key(0)});
   chain.loop.filter_server_frame = [this](uint16_t port, Bytes& frame) {
     auto message = decode<protocol::ValidatorMessage>(frame).value();
     auto* reply = std::get_if<protocol::AccountReply>(&message);
-    if (reply != nullptr) std::get<protocol::AccountSnapshot>(reply->result).view.balance = protocol::Money(port);
+    if (reply != nullptr) reply->result = protocol::ReadFailure::unavailable;
     chain.loop.server_delays[port] = reply != nullptr ? Duration(1s) : Duration::zero();
     frame = encode(message);
     return true;

@@ -48,18 +48,21 @@ TEST(ProtocolVectors, MatchThePublishedFile) {
         fmt::format(R"(    {{"validator": {}, "hex": "{}"}})", port - ScriptedChain::get_port(0), to_hex(frame)));
     return true;
   };
-  chain.has_heartbeats = false;
-  TestClient trader(chain);
+  TestClient trader(chain, 1, nullptr, PromisePath::light);
   const protocol::AccountId account = trader.add_account({make_test_key(0)});
   for (protocol::ClientOrderId id = 1; id <= 3; ++id)
     ASSERT_TRUE(trader.client->enqueue(account, protocol::TradingAction(protocol::PlaceOrder{id})));
   ASSERT_TRUE(chain.loop.run_until([&] { return trader.saved.size() == 3; }));
   chain.is_losing_batches = true;
   trader.submit(account);
-  trader.client->read_account(account, [](const auto&) {});
   trader.client->read_markets([](const auto&) {});
+  chain.loop.run_for(10ms);
+  // In a halt, statements prove the drop.
+  chain.is_halted = true;
+  for (uint64_t count = 0; count < 2 * protocol::default_expiry_blocks; ++count) chain.make_block();
   ASSERT_TRUE(chain.loop.run_until([&] { return !trader.dropped.empty(); }));
-  chain.has_heartbeats = true;
+  chain.is_halted = false;
+  chain.open_order_count = 2;
   chain.loop.run_for(900ms);
   trader.client->read_account(account, [](const auto&) {});
   trader.client->subscribe_to_markets();

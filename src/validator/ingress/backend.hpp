@@ -59,9 +59,6 @@ class Backend {
   // look.
   virtual void read_updates(const protocol::AccountId& account, protocol::Height after, size_t max_count,
                             ReadHandler<UpdatesResult> on_read) = 0;
-
-  virtual void read_account(const protocol::AccountId& account, protocol::AccountDetail detail,
-                            ReadHandler<ReadResult<protocol::AccountSnapshot>> on_read) = 0;
 };
 
 }  // namespace tuvalo::ingress

@@ -91,14 +91,7 @@ class ScriptedChain : public protocol::TestChain {
         if (auto proven = result->updates.find_proven_update(account))
           updates.push_back({{result->header, signatures}, *proven});
       }
-      on_read(updates);
-    }
-    void read_account(const protocol::AccountId& /*account*/, protocol::AccountDetail detail,
-                      ReadHandler<ReadResult<protocol::AccountSnapshot>> on_read) override {
-      chain.last_account_detail = detail;
-      if (chain.account_read_failure) return on_read(tl::unexpected(*chain.account_read_failure));
-      const protocol::AccountSnapshot snapshot{stuck_height.value_or(chain.get_height()), chain.make_view(true)};
-      reply(std::bind_front(on_read, snapshot));
+      reply(std::bind_front(on_read, updates));
     }
 
     void reply(const std::function<void()>& send_reply) {
@@ -124,7 +117,7 @@ class ScriptedChain : public protocol::TestChain {
     std::optional<protocol::Height> stuck_height;  // If set, only traders bring it later certificates.
     bool has_history = true;
     bool is_busy = false;                                            // Too busy to read updates.
-    std::optional<std::vector<std::function<void()>>> held_replies;  // If set, collects those to key and account reads.
+    std::optional<std::vector<std::function<void()>>> held_replies;  // If set, collects those to key and update reads.
     bool returns_credits = true;
     std::vector<protocol::OrderId> promised_orders;
     BatchToken last_token;
@@ -151,8 +144,7 @@ class ScriptedChain : public protocol::TestChain {
   bool is_halted = false;
   bool are_accounts_registered = true;  // If not, nothing links to the next updates, and none has a heartbeat.
   bool has_heartbeats = true;
-  std::optional<protocol::AccountDetail> last_account_detail;
-  std::optional<protocol::ReadFailure> account_read_failure;
+  // The account's open orders have the ids 1 to this. A change reaches an account with its next complete page or update.
   size_t open_order_count = 0;
   // From the next block's round to the one that validators name as open. By default a client holds no promise.
   uint64_t open_round_offset = 4;
@@ -187,6 +179,7 @@ class ScriptedChain : public protocol::TestChain {
                               .value();
       validator.ingress->load_collateral({}, get_funded_test_accounts());
     }
+    for (const size_t index : {0, 1}) update_heights_.try_emplace(get_account_id(make_test_key(index)));
     tick();
   }
 
@@ -367,28 +360,39 @@ class ScriptedChain : public protocol::TestChain {
     return {std::move(updates), leaves};
   }
 
-  protocol::AccountView make_view(bool has_open_orders) const {
-    protocol::AccountView view{.balance = protocol::Money(7)};
-    if (has_open_orders) view.open_orders.resize(open_order_count);
-    return view;
+  // `previous_count` is the `open_order_count` of the account's previous page.
+  protocol::ListPage make_page(std::optional<protocol::Height> base_height, size_t previous_count) const {
+    protocol::ListPage page{base_height};
+    const size_t unchanged_count = base_height ? std::min(previous_count, open_order_count) : 0;
+    for (protocol::ClientOrderId id = unchanged_count + 1; id <= std::max(previous_count, open_order_count); ++id) {
+      if (base_height) page.changed_ids.push_back(id);
+      if (id > open_order_count) continue;
+      page.open_orders.push_back({{id}});
+      protocol::append_id_run(page.used_id_runs, {id, id});
+    }
+    return page;
   }
 
-  // An account counts as registered once it has logged in or had an update.
+  // The first two test accounts count as registered from the start, and others once they have logged in or had an update.
   execution::StateProofsPtr make_state_proofs(const Updates& updates) {
     const uint64_t tick = loop.get_wall_time_ms() / protocol::heartbeat_tick_ms;
     const uint64_t tick_count = tick - std::exchange(heartbeat_tick_, tick);
-    const bool has_open_orders = open_order_count <= protocol::max_heartbeat_order_count;
     auto views = std::make_shared<execution::StateViews>();
     views->markets = markets;
     views->dummy_leaves = {crypto::hash_encoded("test/dummy-heartbeat", get_height())};
-    const ByteView view = views->buffers.emplace_back(encode(make_view(has_open_orders)));
+    const ByteView view = views->buffers.emplace_back(encode(protocol::AccountView{.balance = protocol::Money(7)}));
     const protocol::Hash view_hash = protocol::compute_view_hash(view);
     for (const auto& [account, heights] : update_heights_) {
       const bool is_scheduled = (tick - account[0]) % protocol::heartbeat_slot_count < tick_count;
-      if (!are_accounts_registered || !has_heartbeats || (!is_scheduled && !updates.contains(account))) continue;
-      const protocol::Heartbeat heartbeat{
-          account, {}, heights.empty() ? protocol::Height() : *heights.rbegin(), has_open_orders, view_hash};
-      views->entries.push_back({heartbeat, protocol::compute_hash(heartbeat), view, is_scheduled});
+      const auto update = updates.find(account);
+      if (!are_accounts_registered || !has_heartbeats || (!is_scheduled && update == updates.end())) continue;
+      const bool is_complete = is_scheduled || open_order_count <= protocol::max_short_list_count;
+      const ByteView page = views->buffers.emplace_back(
+          encode(make_page(is_complete ? std::nullopt : std::optional(update->second.previous_height),
+                           std::exchange(page_order_counts_[account], open_order_count))));
+      const protocol::Heartbeat heartbeat{account, {}, heights.empty() ? protocol::Height() : *heights.rbegin(),
+                                          view_hash, protocol::compute_page_hash(page)};
+      views->entries.push_back({heartbeat, protocol::compute_hash(heartbeat), view, page, is_complete, is_scheduled});
     }
     return std::make_shared<const execution::StateProofs>(std::move(views));
   }
@@ -406,6 +410,7 @@ class ScriptedChain : public protocol::TestChain {
   std::vector<execution::StateProofsPtr> state_proofs_;
   uint64_t heartbeat_tick_ = 0;
   std::map<protocol::AccountId, std::set<protocol::Height>> update_heights_;
+  std::map<protocol::AccountId, size_t> page_order_counts_;
   std::set<protocol::OrderId> used_ids_;
   std::map<std::pair<protocol::AccountId, uint64_t>, Stream> streams_;
 };

@@ -149,9 +149,8 @@ TEST_F(IngressTest, GivesHeartbeatsAndProofsOnlyWithTheAccountsLogin) {
   trader.log_in();
   other.log_in();
   chain.loop.run_for(1s);
-  for (RawTrader* sender : {&trader, &other}) sender->send(DigestRequest{AccountRequest{1, trader.account}, Height(0)});
-  EXPECT_THAT(trader.collect<ProofReply>(), SizeIs(1));
-  EXPECT_THAT(other.collect<ProofReply>(), IsEmpty());
+  for (RawTrader* sender : {&trader, &other}) sender->send(AccountRequest{1, trader.account});
+  EXPECT_TRUE(std::holds_alternative<ProvenAccount>(trader.collect<AccountReply>().at(0).result));
   EXPECT_EQ(std::get<ReadFailure>(other.collect<AccountReply>().at(0).result), ReadFailure::not_authorized);
   EXPECT_THAT(other.collect<ProvenHeartbeats>().at(0).heartbeats,
               ElementsAre(testing::Field(&Heartbeat::account, other.account)));
@@ -160,9 +159,8 @@ TEST_F(IngressTest, GivesHeartbeatsAndProofsOnlyWithTheAccountsLogin) {
 TEST_F(IngressTest, GivesNoProofBelowTheRequestedHeight) {
   trader.log_in();
   chain.loop.run_for(1s);
-  trader.send(DigestRequest{AccountRequest{1, trader.account}, chain.get_height() + 1});
-  EXPECT_THAT(trader.collect<ProofReply>(), IsEmpty());
-  EXPECT_THAT(trader.collect<AccountReply>(), SizeIs(1));
+  trader.send(AccountRequest{1, trader.account, chain.get_height() + 1});
+  EXPECT_TRUE(std::holds_alternative<ReadFailure>(trader.collect<AccountReply>().at(0).result));
 }
 
 TEST_F(IngressTest, SignsNoDropStatementForAHeightItHasNotReached) {
@@ -171,19 +169,15 @@ TEST_F(IngressTest, SignsNoDropStatementForAHeightItHasNotReached) {
   EXPECT_THAT(trader.collect<DropReply>().at(0).statement.accounts, IsEmpty());
 }
 
-TEST_F(IngressTest, GivesAHeldSnapshotOnceAndOnlyWithTheAccountsLogin) {
-  chain.open_order_count = 100;
+TEST_F(IngressTest, RefusesReadsOfLongListsPastTheQuota) {
+  chain.open_order_count = 50'000;
   trader.log_in();
-  trader.send(DigestRequest{AccountRequest{1, trader.account}});
-  const DigestReply held = trader.collect<DigestReply>().at(0);
-  const auto request_copy = [&](const AccountId& account) {
-    trader.send(SnapshotRequest{2, account, held.digest});
-    trader.received.clear();
-    return trader.collect<AccountReply>().at(0).result;
-  };
-  EXPECT_EQ(std::get<ReadFailure>(request_copy(AccountId{})), ReadFailure::not_authorized);
-  EXPECT_EQ(compute_snapshot_digest(encode(std::get<AccountSnapshot>(request_copy(trader.account)))), held.digest);
-  EXPECT_EQ(std::get<ReadFailure>(request_copy(trader.account)), ReadFailure::unavailable);
+  chain.loop.run_for(1s);
+  for (uint64_t id = 0; id < 20; ++id) trader.send(AccountRequest{id, trader.account});
+  const std::vector<AccountReply> replies = trader.collect<AccountReply>(1s);
+  ASSERT_THAT(replies, SizeIs(20));
+  EXPECT_TRUE(std::holds_alternative<ProvenAccount>(replies.front().result));
+  EXPECT_EQ(std::get<ReadFailure>(replies.back().result), ReadFailure::over_quota);
 }
 
 TEST_F(IngressTest, PassesOnNoForgedCertificate) {
@@ -432,7 +426,7 @@ TEST_F(IngressTest, MutatedFramesHarmNoOtherConnection) {
                                                  AccountRequest{1, sender.account},
                                                  MarketsRequest{},
                                                  MarketsSubscription{},
-                                                 DigestRequest{AccountRequest{1, sender.account}, Height(0)},
+                                                 AccountRequest{1, sender.account, Height(0), false},
                                                  sender.make_promise_request(1),
 
                                                  Subscribe{true, true}};

@@ -1,4 +1,5 @@
-// The certified blocks of the last heartbeat period, and so the newest heartbeat of every registered account.
+// The certified blocks of the last heartbeat period, and so the newest heartbeat of every registered account,
+// and its pages back to a complete one.
 #pragma once
 
 #include <deque>
@@ -22,10 +23,8 @@ class RecentProofs {
   void add_block(ProvenBlock block);
   // Null if there is none.
   const ProvenBlock* find_last_block() const { return blocks_.empty() ? nullptr : &blocks_.back(); }
-  // Returns nothing unless the account's newest heartbeat is at or above `min_height`, and covers `detail`.
-  std::optional<protocol::ProvenAccount> prove_account(const protocol::AccountId& account,
-                                                       protocol::AccountDetail detail,
-                                                       protocol::Height min_height) const;
+  // Returns nothing unless the account's newest heartbeat is at or above the request's `min_height`.
+  std::optional<protocol::ProvenAccount> prove_account(const protocol::AccountRequest& request) const;
 
  private:
   std::deque<ProvenBlock> blocks_;

@@ -275,7 +275,6 @@ void Server::close_idle_and_slow_sessions() {
     }
   }
   close_slow_sessions();
-  held_snapshots_.remove_old_snapshots(now);
 }
 
 void Server::close_slow_sessions() {

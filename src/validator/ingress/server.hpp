@@ -8,10 +8,10 @@
 #include <deque>
 
 #include "flow/credit_ledger.hpp"
-#include "ingress/held_snapshots.hpp"
 #include "ingress/ingress.hpp"
 #include "ingress/prepared_orders.hpp"
 #include "ingress/promise_forwarder.hpp"
+#include "ingress/read_scheduler.hpp"
 #include "ingress/recent_proofs.hpp"
 #include "ingress/recent_revocations.hpp"
 #include "ingress/sessions.hpp"
@@ -60,6 +60,7 @@ class Server final : public Ingress, public std::enable_shared_from_this<Server>
  private:
   // A handler's error closes the connection.
   using Handled = Result<void, protocol::Disconnect>;
+  using AccountResult = decltype(protocol::AccountReply::result);
   using DisconnectReason = protocol::DisconnectReason;
 
   static tl::unexpected<protocol::Disconnect> make_disconnect(DisconnectReason reason, std::string detail) {
@@ -157,13 +158,8 @@ class Server final : public Ingress, public std::enable_shared_from_this<Server>
   Handled handle(Session& session, const protocol::UpdatesRequest& request);
   Handled handle(Session& session, const protocol::DropRequest& request);
   Handled handle(Session& session, const protocol::AccountRequest& request);
-  Handled handle(Session& session, const protocol::AccountSummaryRequest& request);
-  Handled handle(Session& session, const protocol::DigestRequest& message);
-  Handled handle(Session& session, const protocol::SnapshotRequest& request);
-  Handled read_account(Session& session, const protocol::AccountRequest& request, protocol::AccountDetail detail,
-                       bool accepts_digest);
-  // Unless `snapshot` is short, sends its digest and moves it to `held_snapshots_`.
-  bool try_send_digest(Session& session, const protocol::AccountRequest& request, protocol::AccountSnapshot& snapshot);
+  // Returns the number of items that the reply holds.
+  uint64_t read_account(const protocol::AccountRequest& request, const ReadHandler<AccountResult>& on_read);
   std::optional<protocol::ReadFailure> check_read(Session& session, const protocol::AccountId* account);
   void send_drop_reply(Session& session, uint64_t request_id, protocol::DropStatement statement);
   template <class Callback>
@@ -235,7 +231,7 @@ class Server final : public Ingress, public std::enable_shared_from_this<Server>
   Instant forward_deadline_ = Instant::max();
 
   RecentRevocations revocations_;
-  HeldSnapshots held_snapshots_;
+  std::shared_ptr<ReadScheduler> read_scheduler_ = std::make_shared<ReadScheduler>(environment_.loop, environment_.clock);
   size_t pending_read_count_ = 0;
   boost::unordered_flat_map<protocol::AccountId, size_t, FixedBytesHash> owner_read_counts_;
   size_t unswept_byte_count_ = 0;  // of the replies since close_slow_sessions() was last scheduled

@@ -5,7 +5,6 @@
 namespace tuvalo::ingress {
 namespace {
 
-using protocol::AccountDetail;
 using protocol::AccountId;
 using protocol::Height;
 using protocol::Login;
@@ -50,14 +49,13 @@ bool verify_logins(const protocol::ChainId& chain_id, const net::ChannelBinding&
   return are_valid;
 }
 
-template <class T>
-std::variant<T, ReadFailure> to_variant(ReadResult<T> result) {
-  if (result) return std::move(*result);
-  return result.error();
-}
-
-int64_t compute_reply_work(const protocol::AccountView& view) {
-  return std::ssize(view.open_orders) + std::ssize(view.positions);
+// In units of about one order's encoding.
+uint64_t count_items(const protocol::ProvenAccount& proven) {
+  constexpr size_t item_bytes = 48;
+  constexpr size_t proof_item_count = 16;
+  uint64_t count = proven.view.positions.size() + proof_item_count * proven.proofs.size();
+  for (const Bytes& page : proven.pages) count += page.size() / item_bytes;
+  return count;
 }
 
 protocol::ProvenUpdates to_proven_updates(CertifiedUpdate certified) {
@@ -287,72 +285,36 @@ void Server::send_drop_reply(Session& session, uint64_t request_id, protocol::Dr
   send(session, std::move(reply));
 }
 
-bool Server::try_send_digest(Session& session, const protocol::AccountRequest& request,
-                             protocol::AccountSnapshot& snapshot) {
-  const Bytes encoding = encode(snapshot);
-  if (encoding.size() <= protocol::max_inline_snapshot_bytes) return false;
-  const protocol::DigestReply reply{request.request_id, snapshot.height, protocol::compute_snapshot_digest(encoding)};
-  held_snapshots_.add_snapshot({request.account, reply.digest}, std::move(snapshot), encoding.size(), get_now());
-  send(session, reply);
-  return true;
-}
-
-Server::Handled Server::handle(Session& session, const protocol::DigestRequest& message) {
-  const auto request = std::visit(
-      [](const auto& read) { return protocol::AccountRequest{read.request_id, read.account}; }, message.request);
-  const bool is_summary = std::holds_alternative<protocol::AccountSummaryRequest>(message.request);
-  if (message.min_proof_height && session.logins.contains(request.account)) {
-    const auto detail = is_summary ? AccountDetail::summary : AccountDetail::with_open_orders;
-    if (auto proven = recent_proofs_.prove_account(request.account, detail, *message.min_proof_height)) {
-      session.work.take(work_quota, get_now(), read_work + compute_reply_work(proven->view));
-      send(session, protocol::ProofReply{request.request_id, std::move(*proven)});
-      return {};
-    }
-  }
-  return read_account(session, request, is_summary ? AccountDetail::summary : AccountDetail::with_used_ids, true);
-}
-
-Server::Handled Server::handle(Session& session, const protocol::SnapshotRequest& request) {
-  const auto& [request_id, account, digest] = request;
-  session.work.take(work_quota, get_now(), read_work);
-  protocol::AccountReply reply{request_id, ReadFailure::unavailable};
-  if (!session.logins.contains(account)) {
-    reply.result = ReadFailure::not_authorized;
-  } else if (const protocol::AccountSnapshot* snapshot = held_snapshots_.claim_snapshot({account, digest})) {
-    session.work.take(work_quota, get_now(), compute_reply_work(snapshot->view));
-    reply.result = *snapshot;
-  }
-  send(session, std::move(reply));
-  return {};
-}
-
 Server::Handled Server::handle(Session& session, const protocol::AccountRequest& request) {
-  return read_account(session, request, AccountDetail::with_used_ids, false);
-}
-
-Server::Handled Server::handle(Session& session, const protocol::AccountSummaryRequest& request) {
-  return read_account(session, {request.request_id, request.account}, AccountDetail::summary, false);
-}
-
-Server::Handled Server::read_account(Session& session, const protocol::AccountRequest& request,
-                                     protocol::AccountDetail detail, bool accepts_digest) {
   if (const auto failure = check_read(session, &request.account)) {
     send(session, protocol::AccountReply{request.request_id, *failure});
     return {};
   }
-  auto on_read = [this, request, detail, accepts_digest](Session& open,
-                                                         ReadResult<protocol::AccountSnapshot> snapshot) {
-    const auto login = open.logins.find(request.account);
-    if (login == open.logins.end()) snapshot = tl::unexpected(ReadFailure::not_authorized);
-    // The result of the snapshot's block is on its way here, and may revoke the key.
-    if (snapshot && snapshot->height > get_height() && crypto::derive_account_id(login->second.key) != request.account)
-      return static_cast<void>(read_account(open, request, detail, accepts_digest));
-    if (snapshot) open.work.take(work_quota, get_now(), compute_reply_work(snapshot->view));
-    if (snapshot && accepts_digest && try_send_digest(open, request, *snapshot)) return;
-    send(open, protocol::AccountReply{request.request_id, to_variant(std::move(snapshot))});
-  };
-  environment_.backend.read_account(request.account, detail, start_read(session, on_read));
+  const ReadHandler<AccountResult> on_read = start_read(session, [this, request](Session& open, AccountResult result) {
+    if (!open.logins.contains(request.account)) result = ReadFailure::not_authorized;
+    if (const auto* proven = std::get_if<protocol::ProvenAccount>(&result))
+      open.work.take(work_quota, get_now(), static_cast<int64_t>(count_items(*proven)));
+    send(open, protocol::AccountReply{request.request_id, std::move(result)});
+  });
+  read_scheduler_->submit_read(request.account, [this, request, on_read](bool is_admitted) -> uint64_t {
+    if (is_admitted) return read_account(request, on_read);
+    on_read(ReadFailure::over_quota);
+    return 0;
+  });
   return {};
+}
+
+uint64_t Server::read_account(const protocol::AccountRequest& request, const ReadHandler<AccountResult>& on_read) {
+  if (std::optional<protocol::ProvenAccount> proven = recent_proofs_.prove_account(request)) {
+    const uint64_t item_count = count_items(*proven);
+    on_read(std::move(*proven));
+    return item_count;
+  }
+  // Registration is an update.
+  environment_.backend.read_update_heights({request.account}, get_height(), [on_read](const UpdateHeights& heights) {
+    on_read(heights.at(0) == Height(0) ? ReadFailure::unknown_account : ReadFailure::unavailable);
+  });
+  return 0;
 }
 
 }  // namespace tuvalo::ingress

@@ -23,11 +23,11 @@ std::deque<RawTrader> open_connections(ScriptedChain& chain, size_t index, size_
 
 void expect_service(RawTrader& trader) {
   trader.submit(trader.sign());
-  trader.send(AccountRequest{1, trader.account});
   trader.send(DropRequest{2, trader.chain.get_epoch(), trader.chain.get_height(), {trader.account}});
   EXPECT_THAT(trader.collect<ProvenUpdates>(200ms), SizeIs(1));
   ASSERT_EQ(trader.get_disconnect_reason(), "none");
-  EXPECT_TRUE(std::holds_alternative<AccountSnapshot>(trader.collect<AccountReply>().at(0).result));
+  trader.send(AccountRequest{1, trader.account});
+  EXPECT_TRUE(std::holds_alternative<ProvenAccount>(trader.collect<AccountReply>().at(0).result));
   EXPECT_THAT(trader.collect<DropReply>().at(0).statement.accounts, SizeIs(1));
 }
 
@@ -96,7 +96,7 @@ TEST(Sessions, WaitingReadsOfOneClientLeaveRoomForOthers) {
     std::deque<RawTrader> flood = open_connections(chain, flooder_index, 66);
     chain.validators[0].held_replies.emplace();
     for (const RawTrader& flooder : flood) {
-      for (uint64_t id = 0; id < 128; ++id) flooder.send(AccountRequest{id, flooder.account});
+      for (int count = 0; count < 128; ++count) flooder.send(UpdatesRequest{flooder.account});
     }
     chain.loop.run_for(10ms);
     EXPECT_GT(std::exchange(chain.validators[0].held_replies, std::nullopt)->size(), 2'000);

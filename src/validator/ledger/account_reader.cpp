@@ -121,14 +121,6 @@ void AccountReader::read_certified_state(std::function<void(const execution::Sta
   });
 }
 
-void AccountReader::read_account_state(const AccountId& account, Ledger::AccountRead read) {
-  read_certified_state([this, account, read = std::move(read)](const execution::State* state) {
-    scheduler_.submit_read(account, [this, has_state = state != nullptr, read](bool is_admitted) {
-      return read(has_state && is_admitted ? snapshotter_.get_replica() : nullptr, !is_admitted);
-    });
-  });
-}
-
 void AccountReader::read_latest_heights(std::vector<AccountId> accounts, Height min_height,
                                         std::function<void(LatestHeights)> on_read) {
   read_certified_state(

@@ -1,9 +1,8 @@
-// Traders' reads. None of them runs on the execution runner. The replica gives an account's state and names its latest
+// Traders' reads. None of them runs on the execution runner. The replica names an account's latest
 // update, and an UpdateFinder follows the history from there. Those searches run one per task of the archive runner, so
 // storing a block waits for at most one, however many are queued. The accounts that are reading take turns.
 #pragma once
 
-#include "ledger/read_scheduler.hpp"
 #include "ledger/snapshotter.hpp"
 #include "ledger/update_finder.hpp"
 
@@ -15,7 +14,6 @@ class AccountReader {
       : context_(context), executor_(executor), snapshotter_(snapshotter) {}
 
   void read_certified_state(std::function<void(const execution::State*)> read);
-  void read_account_state(const protocol::AccountId& account, Ledger::AccountRead read);
   void read_updates(const protocol::AccountId& account, protocol::Height after, size_t max_count,
                     Ledger::UpdatesHandler on_read);
   void read_update_heights(std::vector<protocol::AccountId> accounts, protocol::Height height,
@@ -45,7 +43,6 @@ class AccountReader {
   Context& context_;
   const Executor& executor_;
   const Snapshotter& snapshotter_;
-  ReadScheduler scheduler_{context_.runners.replica, context_.clock};
   // These belong to the archive runner.
   RecentResults recent_results_;
   UpdateLinkCache link_cache_;

@@ -202,10 +202,6 @@ void Ledger::read_certified_state(std::function<void(const execution::State*)> r
   service_->get_account_reader().read_certified_state(std::move(read));
 }
 
-void Ledger::read_account_state(const AccountId& account, AccountRead read) {
-  service_->get_account_reader().read_account_state(account, std::move(read));
-}
-
 void Ledger::read_updates(const AccountId& account, Height after, size_t max_count, UpdatesHandler on_read) {
   service_->get_account_reader().read_updates(account, after, max_count, std::move(on_read));
 }

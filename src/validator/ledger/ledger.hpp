@@ -83,8 +83,6 @@ using UpdatesPage = Result<std::vector<CertifiedUpdate>, UpdatesFailure>;
 class Ledger {
  public:
   using BatchesHandler = std::function<void(std::vector<protocol::BatchPtr>)>;
-  // Returns the number of orders and positions that it read. `state` is null without one, or if `is_over_quota`.
-  using AccountRead = std::function<uint64_t(const execution::State* state, bool is_over_quota)>;
   using UpdatesHandler = std::function<void(UpdatesPage)>;
   using UpdateHeightsHandler = std::function<void(std::vector<std::optional<protocol::Height>>)>;
 
@@ -135,8 +133,6 @@ class Ledger {
   // Runs `read` on the REPLICA runner, between blocks, with the state of the certified height or a later certified
   // one. Its argument is null while no state is loaded.
   void read_certified_state(std::function<void(const execution::State*)> read);
-  // The same within the account's share of ReadScheduler's quota. The state is also null if the read is refused.
-  void read_account_state(const protocol::AccountId& account, AccountRead read);
   // The account's first certified updates above `after`, ascending and without gaps: at most `max_count`, and fewer if
   // they are large or slow to find. `not_stored` concerns the first of them. `busy` says nothing about what is stored,
   // and a search that ends with it has made progress for the next.

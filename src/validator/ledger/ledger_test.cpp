@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include "ledger/cluster_testing.hpp"
-#include "ledger/read_scheduler.hpp"
 
 namespace tuvalo::ledger {
 namespace {
@@ -338,47 +337,11 @@ TEST_F(LedgerTest, AccountReadsSeeOnlyCertifiedBlocksAndAvoidTheExecutionRunner)
   cluster.is_halted = true;
   const size_t task_count = validator.execution_runner.task_count;
   std::optional<Height> height;
-  validator.ledger->read_account_state(chain.get_account_id(0), [&](const execution::State* state, bool) {
-    height = state->get_height();
-    return 1;
-  });
+  validator.ledger->read_certified_state([&](const execution::State* state) { height = state->get_height(); });
   EXPECT_EQ(read_page(0, Height(19), 7), std::vector{Height(20)});
   EXPECT_EQ(read_update_height(chain.get_account_id(0), Height(20)), Height(20));
   EXPECT_EQ(height, Height(20));
   EXPECT_EQ(validator.execution_runner.task_count, task_count);
-}
-
-TEST_F(LedgerTest, LargeAccountsShareOneReadQuotaAndDelayNoSmallAccount) {
-  constexpr uint64_t order_count = 100'000;
-  constexpr uint64_t second_count = 10;
-  cluster.run_to_height(20);
-  cluster.is_halted = true;
-  for (const uint8_t maker_count : {1, 10}) {
-    std::vector<size_t> answered_counts(maker_count);
-    size_t pending_count = 0;
-    for (size_t burst = 0; burst < 2 * second_count; ++burst) {
-      for (size_t index = 0; index < size_t{120} * maker_count; ++index, ++pending_count) {
-        const auto maker = static_cast<uint8_t>(index / 120);
-        validator.ledger->read_account_state({maker}, [&, maker](const execution::State* state, bool is_over_quota) {
-          EXPECT_EQ(is_over_quota, state == nullptr);
-          --pending_count;
-          answered_counts[maker] += state != nullptr;
-          return state != nullptr ? order_count : 0;
-        });
-      }
-      bool is_answered = false;
-      validator.ledger->read_account_state({255}, [&](const execution::State* state, bool) {
-        is_answered = state != nullptr;
-        return 100;
-      });
-      EXPECT_TRUE(cluster.run_until([&] { return is_answered; }, 1ms));
-      cluster.run_for(500ms);
-    }
-    cluster.run_for(5s);
-    EXPECT_EQ(pending_count, 0);
-    const uint64_t share = ReadScheduler::items_per_second * second_count / order_count / maker_count;
-    EXPECT_THAT(answered_counts, testing::Each(testing::AnyOf(share, share + 1)));
-  }
 }
 
 TEST_F(LedgerTest, UpdateHeightIsExactOrUnknown) {

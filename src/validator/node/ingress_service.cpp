@@ -94,28 +94,4 @@ void IngressService::read_updates(const protocol::AccountId& account, protocol::
   context_.core.post([=, this] { context_.ledger.read_updates(account, after, max_count, on_stored); });
 }
 
-void IngressService::read_account(const protocol::AccountId& account, protocol::AccountDetail detail,
-                                  ingress::ReadHandler<ingress::ReadResult<protocol::AccountSnapshot>> on_read) {
-  auto read = [account, detail, on_read = std::move(on_read)](const execution::State* state,
-                                                              bool is_over_quota) -> uint64_t {
-    if (state == nullptr || state->is_frozen()) {
-      on_read(tl::unexpected(is_over_quota ? ReadFailure::over_quota : ReadFailure::unavailable));
-      return 0;
-    }
-    auto view = detail == protocol::AccountDetail::summary ? state->get_account_summary(account)
-                                                           : state->get_account_view(account);
-    if (!view) {
-      on_read(tl::unexpected(ReadFailure::unknown_account));
-      return 0;
-    }
-    protocol::AccountSnapshot snapshot{state->get_height(), std::move(*view)};
-    if (detail != protocol::AccountDetail::summary) snapshot.used_id_runs = state->list_used_id_runs(account);
-    const uint64_t item_count =
-        snapshot.view.positions.size() + snapshot.view.open_orders.size() + snapshot.used_id_runs.size();
-    on_read(std::move(snapshot));
-    return item_count;
-  };
-  context_.core.post([=, this] { context_.ledger.read_account_state(account, read); });
-}
-
 }  // namespace tuvalo::node

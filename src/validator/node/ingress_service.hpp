@@ -38,8 +38,6 @@ class IngressService final : private ingress::Backend {
                            ingress::ReadHandler<std::vector<std::optional<protocol::Height>>> on_read) override;
   void read_updates(const protocol::AccountId& account, protocol::Height after, size_t max_count,
                     ingress::ReadHandler<ingress::UpdatesResult> on_read) override;
-  void read_account(const protocol::AccountId& account, protocol::AccountDetail detail,
-                    ingress::ReadHandler<ingress::ReadResult<protocol::AccountSnapshot>> on_read) override;
 
   void read_state(std::function<void(const execution::State*)> read);
 

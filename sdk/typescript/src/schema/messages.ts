@@ -21,7 +21,7 @@ import type { Infer } from "../codec.js";
 import { bundleHeaderSize, slotSize, witnessDigestSize } from "../crypto/bundle.js";
 import { proofSize } from "../crypto/proof.js";
 import { EpochProof, Genesis, MerkleMultiProof, MerklePath, ResultCertificate } from "./chain.js";
-import { AccountSnapshot, AccountUpdate, AccountView, Heartbeat, MarketParameters, MarketStatus } from "./trading.js";
+import { AccountUpdate, AccountView, Heartbeat, MarketParameters, MarketStatus } from "./trading.js";
 
 export const protocolVersion = 4;
 /** The oldest version whose wire formats this SDK speaks. */
@@ -33,7 +33,6 @@ export const LoginStatement = struct({ connectionKey: bytes32, account: bytes16 
 const Login = struct({ account: bytes16, key: bytes32, signature: bytes64 });
 export type Login = Infer<typeof Login>;
 
-const accountRequest = struct({ requestId: u64, account: bytes16 });
 const certificates = struct({ certificates: list(ResultCertificate) });
 
 export const ProvenBundle = struct({
@@ -52,16 +51,10 @@ export const TraderMessage = union({
   statusRequest: struct({ knownHeight: u64 }),
   updatesRequest: struct({ account: bytes16, after: u64 }),
   dropRequest: struct({ requestId: u64, epoch: u32, height: u64, accounts: list(bytes16) }),
-  accountRequest,
+  accountRequest: struct({ requestId: u64, account: bytes16, minHeight: u64, needsLists: bool }),
   marketsRequest: struct({ requestId: u64 }),
-  accountSummaryRequest: accountRequest,
   promiseRequest: struct({ bundles: list(ProvenBundle) }),
   subscribe: struct({ hasUpdates: bool, hasLeaderSchedule: bool }),
-  digestRequest: struct({
-    request: union({ accountRequest, accountSummaryRequest: accountRequest }),
-    minProofHeight: option(u64),
-  }),
-  snapshotRequest: struct({ requestId: u64, account: bytes16, digest: bytes32 }),
   certificatesRequest: struct({ after: u64 }),
   certificates,
   marketsSubscription: struct({}),
@@ -102,6 +95,15 @@ const ProvenHeartbeats = struct({
   proof: MerkleMultiProof,
 });
 export type ProvenHeartbeats = Infer<typeof ProvenHeartbeats>;
+
+const ProvenAccount = struct({
+  /** Of one heartbeat each, ascending. */
+  proofs: list(ProvenHeartbeats),
+  view: AccountView,
+  /** The encoded `ListPage` of each heartbeat, or none. */
+  pages: list(concatenatedList(1)),
+});
+export type ProvenAccount = Infer<typeof ProvenAccount>;
 
 const ProvenMarkets = struct({
   certificate: ResultCertificate,
@@ -156,16 +158,14 @@ export const ValidatorMessage = union({
   dropReply: struct({ requestId: u64, statement: DropStatement, signature: bytes64 }),
   accountReply: struct({
     requestId: u64,
-    result: union({ success: struct({ snapshot: AccountSnapshot }), failure: struct({ reason: ReadFailure }) }),
+    result: union({ success: ProvenAccount, failure: struct({ reason: ReadFailure }) }),
   }),
   marketsReply: struct({ requestId: u64, markets: option(ProvenMarkets) }),
   leaderSchedule: struct({ slots: list(struct({ leader: u16, remainingUs: u32 })), packetIntervalUs: u32 }),
   promiseDeclined: struct({ reason: enumeration("not_leading", "no_credit") }),
   openRound: OpenRound,
-  digestReply: struct({ requestId: u64, height: u64, digest: bytes32 }),
   certificates,
   provenHeartbeats: ProvenHeartbeats,
-  proofReply: struct({ requestId: u64, proof: ProvenHeartbeats, view: AccountView }),
   provenMarkets: ProvenMarkets,
 });
 export type ValidatorMessage = Infer<typeof ValidatorMessage>;

@@ -355,6 +355,9 @@ const PositionView = struct({
   isolatedMargin: i64,
 });
 
+const openOrders = list(struct({ order: PlaceOrder, filledSize: i64 }));
+const usedIdRuns = list(struct({ first: u64, last: u64 }));
+
 const accountViewFields = {
   balance: i64,
   equity: i64,
@@ -364,7 +367,7 @@ const accountViewFields = {
   withdrawable: i64,
   available: i64,
   positions: list(PositionView),
-  openOrders: list(struct({ order: PlaceOrder, filledSize: i64 })),
+  openOrders,
   rollingVolume: i64,
   keys: list(struct({ key: bytes32, expiryTimeMs: u64, role: enumeration("trade", "read_only") })),
 };
@@ -373,9 +376,13 @@ export const AccountView = struct(accountViewFields);
 export const AccountSnapshot = struct({
   height: u64,
   ...accountViewFields,
-  usedIdRuns: list(struct({ first: u64, last: u64 })),
+  usedIdRuns,
 });
 export type AccountSnapshot = Infer<typeof AccountSnapshot>;
+
+/** An account's lists, or with `baseUpdateHeight` their changes since a heartbeat that names that update. */
+export const ListPage = struct({ baseUpdateHeight: option(u64), changedIds: list(u64), openOrders, usedIdRuns });
+export type ListPage = Infer<typeof ListPage>;
 
 const marketStatusFields = {
   oraclePrice: i64,
@@ -396,7 +403,7 @@ export interface MarketsSnapshot {
 /** Each registered account has one per period of block time, and one in each block that updates it. */
 export const Heartbeat = hashed(
   "tuvalo/heartbeat",
-  struct({ account: bytes16, salt: bytes16, updateHeight: u64, hasOpenOrders: bool, viewHash: bytes32 }),
+  struct({ account: bytes16, salt: bytes16, updateHeight: u64, viewHash: bytes32, pageHash: bytes32 }),
 );
 export const heartbeatPeriodMs = 896n;
 

@@ -1,6 +1,6 @@
-#include "ledger/read_scheduler.hpp"
+#include "ingress/read_scheduler.hpp"
 
-namespace tuvalo::ledger {
+namespace tuvalo::ingress {
 
 constexpr Duration repayment_interval = 10ms;
 
@@ -13,7 +13,9 @@ void ReadScheduler::submit_read(const crypto::AccountId& account, Read read) {
 }
 
 void ReadScheduler::schedule_repayment() {
-  runner_.post_after(repayment_interval, [this] { repay_debts(); });
+  runner_.post_after(repayment_interval, [weak = weak_from_this()] {
+    if (const auto scheduler = weak.lock()) scheduler->repay_debts();
+  });
 }
 
 void ReadScheduler::repay_debts() {
@@ -35,4 +37,4 @@ void ReadScheduler::repay_debts() {
   if (!debtors_.empty()) schedule_repayment();
 }
 
-}  // namespace tuvalo::ledger
+}  // namespace tuvalo::ingress

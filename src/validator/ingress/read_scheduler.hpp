@@ -4,14 +4,15 @@
 
 #include <deque>
 #include <map>
+#include <memory>
 
 #include "crypto/keys.hpp"
 #include "util/task_runner.hpp"
 
-namespace tuvalo::ledger {
+namespace tuvalo::ingress {
 
-// Used only on `runner`.
-class ReadScheduler {
+// Used only on `runner`, and owned by a std::shared_ptr.
+class ReadScheduler : public std::enable_shared_from_this<ReadScheduler> {
  public:
   // Returns the number of items (orders and positions) that it read. Its argument is false if the read is refused.
   using Read = std::function<uint64_t(bool is_admitted)>;
@@ -25,7 +26,7 @@ class ReadScheduler {
 
   ReadScheduler(TaskRunner& runner, const Clock& clock) : runner_(runner), clock_(clock) {}
 
-  // `read` is called exactly once.
+  // `read` is called exactly once, unless the scheduler is destroyed first.
   void submit_read(const crypto::AccountId& account, Read read);
 
  private:
@@ -46,4 +47,4 @@ class ReadScheduler {
   std::map<crypto::AccountId, Debtor> debtors_;  // a repayment is scheduled unless it is empty
 };
 
-}  // namespace tuvalo::ledger
+}  // namespace tuvalo::ingress

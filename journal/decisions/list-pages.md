@@ -1,0 +1,49 @@
+# Pages: one validator proves open orders and used ids
+
+## Problem
+
+A [heartbeat](heartbeats.md) held at most 128 open orders, and no used ids. Longer lists needed identical bytes from a third of stake, so a maker
+could not list its orders in a halt with one validator left ([C37](../bugs/c37-halt-with-unequal-heights.md)). That path kept request offsets, digests, held
+snapshots, snapshot fetches and a cache of confirmed answers alive in both SDKs and the validator.
+
+## Options
+
+An account may hold 131,072 orders and change in every block. The costs are estimates from 60 ns per listed order and SHA-256 at 1.5 GB/s.
+
+| Option | Cost | Verdict |
+|---|---|---|
+| Hash the whole list with each update | 8 ms per block for one such account, for the price of one action | Unbounded |
+| One page per market, hashed when it changes | The same, if one market holds the orders | Unbounded |
+| A Merkle tree by client order id in the state | About 0.5 µs per change, in every copy of the state | A missed change is a result mismatch after a restart, and every rule of the books must report its changes |
+| A lattice hash | 2 KB per account, and over 1 µs per change | Too slow |
+| Hash the list only in scheduled heartbeats | 0.07 cores for 1.1 million orders | A halt hides the last 0.9 s, which a maker needs most |
+| The same, and the client replays the later updates | None more | The order rules would exist three times |
+| **The same, and each later heartbeat commits to the orders that its block's events name** | One lookup per event of a large account | Chosen |
+
+A page is a pure function of the state and the block's effects, so nothing is cached, stored or migrated. The client's merge knows no trading rule: it removes ids and adds
+orders. The validator already held a period's heartbeats.
+
+## What it relies on
+
+Every change of an open order has an event with its id. The exchange's property test checks that after each step. The one exception is a bulk cancel past the block's budget,
+whose events follow later. While an account has such orders, its pages are complete. The first version asked whether the account had an entry in `cancelled_orders`. An empty
+entry is not encoded, so a restarted validator would have computed another root.
+
+If that rule were ever broken, a read would be wrong for at most 0.9 s, and validators would still agree.
+
+## Costs
+
+- A heartbeat has 31 more bytes and one more hash.
+- Every open order and run of used ids is listed once per period, whether or not its account is active. That is proportional to the state, as a snapshot is.
+- A deferred bulk cancel lists its account in every block until its events are out. That needs over 8,192 cancelled orders in one block.
+- A read of a busy large account carries up to 19 certificates, and always its used ids, at 16 bytes per run.
+- A merged list can name ids that the chain forgot within the last 0.9 s. They were used.
+- Reads are now served on the ingress's loop, so the shared read quota moved there from the ledger.
+
+## What was deleted, and what stays
+
+The read by votes is gone from both SDKs, with four requests and replies. More than a third of stake still decides `unknown_account` and `not_authorized`, which nothing can prove.
+
+The certificate relay stays. If the only validator with the last certificate dies in a halt, the others cannot prove the client's latest update without it.
+
+A client no longer falls back on its last answer when the only reachable validator forges. The read fails with the last height and its age.
