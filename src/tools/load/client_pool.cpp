@@ -1,7 +1,5 @@
 #include "load/client_pool.hpp"
 
-#include <thread>
-
 #include "load/client_plan.hpp"
 
 namespace tuvalo::load {
@@ -11,8 +9,6 @@ namespace {
 constexpr Duration block_poll_interval = 10ms;
 // Consecutive orders use the same client, so that a batch stays together.
 constexpr uint64_t ids_per_client_turn = 256;
-constexpr uint64_t max_starting_trader_count = 64;
-constexpr Duration login_timeout = 10s;
 
 }  // namespace
 
@@ -38,8 +34,6 @@ Result<> ClientPool::connect(const devnet::Devnet& devnet, std::span<const uint6
   // Clients of similar load get different validators, and each shard starts at another validator.
   size_t next_validator = options_.shard_index * validator_count / options_.shard_count;
   std::map<uint32_t, protocol::ValidatorIndex> validators_by_trader;
-  uint64_t started_trader_count = 0;
-  bool is_paced = true;
   for (const PlannedClient& planned : plan_clients(options_, action_counts, senders_.size())) {
     Sender& sender = *senders_[planned.thread_index];
     // A trader's clients use one validator, so its lane is as hot as with one client.
@@ -60,30 +54,18 @@ Result<> ClientPool::connect(const devnet::Devnet& devnet, std::span<const uint6
       trader.origin = {planned.traders.front(), planned.is_light};
       members.push_back(&trader);
     }
-    client::ClientOptions options{.verifier = context_.verifier, .preferred_validator = entry->second};
-    options.max_bundle_size = options_.max_bundle_size;
-    options.promise_path = planned.is_light ? client::PromisePath::light : client::PromisePath::direct;
+    client::ClientOptions options{.verifier = context_.verifier, .max_bundle_size = options_.max_bundle_size};
     if (!planned.is_light) {
       // A verifier caches checked signatures, which clients in separate processes could not share.
       options.verifier = TUVALO_TRY(client::ChainVerifier::create(devnet.genesis));
+      options.preferred_validator = entry->second;
+      options.promise_path = client::PromisePath::direct;
     }
-    // A client that gets no answer opens further connections, so thousands that start at once starve each other.
-    if (planned.is_light && is_paced) is_paced = wait_for_logins(started_trader_count, max_starting_trader_count);
-    started_trader_count += members.size();
     TUVALO_TRY(sender.add_client(std::move(options), members));
     ++client_counts_[planned.is_light];
   }
   return senders_.front()->add_client(
       {.verifier = context_.verifier, .timeouts = {.idle_probe_delay = block_poll_interval}}, {});
-}
-
-bool ClientPool::wait_for_logins(uint64_t started_count, uint64_t max_pending_count) const {
-  const auto deadline = std::chrono::steady_clock::now() + login_timeout;
-  while (get_progress().login_count + max_pending_count < started_count) {
-    if (std::chrono::steady_clock::now() >= deadline) return false;
-    std::this_thread::sleep_for(1ms);
-  }
-  return true;
 }
 
 const Trader& ClientPool::get_trader(uint32_t index, protocol::ClientOrderId id) const {

@@ -35,9 +35,6 @@ class ClientPool {
   Statistics finish();
 
  private:
-  // Returns false if more than `max_pending_count` of `started_count` traders are not logged in after a timeout.
-  bool wait_for_logins(uint64_t started_count, uint64_t max_pending_count) const;
-
   SenderContext context_;
   const Options& options_;
   std::vector<std::deque<Trader>> traders_;  // With one element for each client of the trader.

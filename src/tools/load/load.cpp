@@ -168,6 +168,7 @@ class LoadRun {
 
   Result<> log_in() {
     progress_ << "logging traders in\n" << std::flush;
+    const Instant start_time = clock_.get_now();
     TUVALO_TRY(clients_.connect(devnet_, workload_.get_action_counts()));
     const auto get_login_count = [&] { return clients_.get_progress().login_count; };
     for (uint64_t count = get_login_count(); count < clients_.get_trader_count(); count = get_login_count()) {
@@ -176,6 +177,7 @@ class LoadRun {
                           clients_.get_trader_count(), devnet_.directory.string());
       }
     }
+    progress_ << fmt::format("logged in after {:.1f} s\n", (clock_.get_now() - start_time) / 1.0s) << std::flush;
     if (wait_until([&] { return monitor_.get_height().value > 0; }, setup_timeout)) return {};
     return make_error("no validator of the devnet in {} has shown a finalized block", devnet_.directory.string());
   }
