@@ -53,7 +53,7 @@ between the heartbeat and the height from which updates are delivered, for good.
 ### The predicted funding rate is not published
 
 It is the running mean of the premium, so two consecutive values give one block's impact prices, which are order contents (P5). A hash would not hide it either.
-It needs a value that the exchange rounds and refreshes rarely.
+[Rounding does not help enough](predicted-funding.md).
 
 ## Cost
 
