@@ -176,12 +176,13 @@ export class AccountClient implements SessionHandler {
       void this.fetchUpdates(link);
     }
     // A direct client wants the sooner answer. In a stall no heartbeat comes.
-    const needsStatements = !this.updateChecker.heartbeats.isRegistered || this.sender.isDirect || this.session.isStalled;
+    const needsStatements =
+      !this.updateChecker.heartbeats.isRegistered || this.sender.isDirect || this.session.isStalled;
     if (needsStatements && !this.isProvingDrop && !this.tracker.hasGap && this.tracker.hasOrderExpiredAt(head.height))
       void this.proveDrop();
     if (link !== undefined) this.updateChecker.onTick();
     this.searchForRefusals();
-    if (this.hasUnresolvedOrders()) this.progressChecker.onTick();
+    if (this.hasUnresolvedOrders() && !this.session.isHalted) this.progressChecker.onTick();
     this.sender.onTick();
     this.queue.scheduleSigning();
     this.listener.onTick();

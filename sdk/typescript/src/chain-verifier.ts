@@ -12,7 +12,13 @@ import { PageChain } from "./page-chain.js";
 import { EpochProof, Genesis, ResultStatement } from "./schema/chain.js";
 import type { EpochPublicKeys, ResultCertificate, ValidatorInfo } from "./schema/chain.js";
 import { DropStatement, LeaderPromise, protocolVersion } from "./schema/messages.js";
-import type { Preconfirmation, ProvenAccount, ProvenHeartbeats, ProvenMarkets, ProvenUpdates } from "./schema/messages.js";
+import type {
+  Preconfirmation,
+  ProvenAccount,
+  ProvenHeartbeats,
+  ProvenMarkets,
+  ProvenUpdates,
+} from "./schema/messages.js";
 import { AccountView, ListPage, MarketViews } from "./schema/trading.js";
 import type { AccountSnapshot, MarketsSnapshot } from "./schema/trading.js";
 

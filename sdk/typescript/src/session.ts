@@ -34,6 +34,9 @@ export const connectTimeoutMs = 500;
 const progressTimeoutMs = 1000;
 // A validator that is cut off names no leaders, so pre-confirmations excuse a stall, for up to this much longer.
 const maxExcusedStallMs = 2000;
+// The mean time for which a client stays with a validator that has lost its quorum. Its word could be false, but then the
+// check for a lag causes one move sooner.
+const haltMoveIntervalMs = 16_000;
 const maxTimeoutFactor = 32;
 const timeoutFactorHalfLifeMs = 30_000;
 // After this many validators in a row were silent, the rest are tried concurrently.
@@ -74,6 +77,8 @@ export class Session {
 
   private readonly abortController = new AbortController();
   private readonly lagMonitor = new LagMonitor(Date.now(), performance.now());
+  private readonly haltTimeoutMs = haltMoveIntervalMs * (0.5 + Math.random());
+  private isQuorumLost = false;
   private connectTimeoutCount = 0;
   private ticker: NodeJS.Timeout | undefined;
   private attemptedLink: ValidatorLink | undefined;
@@ -114,6 +119,11 @@ export class Session {
   get isStalled(): boolean {
     if (this.head.isStalled || this.stallHeight === this.head.height) return true;
     return this.link === undefined && this.activeTimeMs - this.linkLossTimeMs > stallAgeMs;
+  }
+
+  /** The validator says that no block can come, so orders cannot end. The first heartbeat after the halt is pushed. */
+  get isHalted(): boolean {
+    return this.isQuorumLost && this.isStalled;
   }
 
   /** The head is old or a status is overdue, however far the failover timeouts have backed off. It shows no halt. */
@@ -272,6 +282,7 @@ export class Session {
   private handleStatus(link: ValidatorLink, status: MessageOf<"status">): void {
     this.probeTimeMs = undefined;
     this.statusEpoch = status.epoch;
+    this.isQuorumLost = status.isQuorumLost;
     try {
       if (status.certificate !== undefined) {
         this.addCertificate(status.certificate, false);
@@ -285,9 +296,11 @@ export class Session {
       // The validator may be cut off from a chain that goes on.
       const isExcused = this.answers.hasPreconfirmationSince(this.activeTimeMs - stallAgeMs);
       const timeoutMs = progressTimeoutMs + (isExcused ? maxExcusedStallMs : 0);
-      if (nowMs - Math.max(this.head.verifiedAtMs, this.connectedAtMs, this.transferAtMs) > timeoutMs) {
+      const waitMs = nowMs - Math.max(this.head.verifiedAtMs, this.connectedAtMs, this.transferAtMs);
+      if (waitMs > timeoutMs) {
         this.stallHeight = this.head.height;
-        this.link?.close(new Error(`no result above height ${this.head.height} for ${timeoutMs} ms`));
+        if (!status.isQuorumLost || waitMs > this.haltTimeoutMs)
+          this.link?.close(new Error(`no result above height ${this.head.height} for ${timeoutMs} ms`));
       } else if (this.head.isAgeOverstated && nowMs - this.connectedAtMs > this.scaleTimeout(stallAgeMs)) {
         this.link?.close(new TimeoutError(`it gives an age of ${status.ageMs} ms for a new block`));
       }
@@ -310,7 +323,11 @@ export class Session {
     // It backs off from the second timeout, since a client that is itself too slow sees a lag at every validator.
     this.lagMonitor.confirmationDelayMs = 0.3 * connectTimeoutMs * Math.max(2, this.timeoutFactor);
     if (height === 0n || !this.lagMonitor.detectLag(Number(timeMs), ageMs, nowMs)) return;
-    link.close(new TimeoutError(`it shows no recent block: height ${height} is too old by the client's clock, and has the age ${ageMs} ms`));
+    link.close(
+      new TimeoutError(
+        `it shows no recent block: height ${height} is too old by the client's clock, and has the age ${ageMs} ms`,
+      ),
+    );
   }
 
   private updateSynchronization(link: ValidatorLink): void {
@@ -353,8 +370,9 @@ export class Session {
         link.close(new TimeoutError(`every order was ${state} for ${streakMs} ms`));
     };
     const unconfirmedTimeMs = this.handler.getOldestUnconfirmedTimeMs();
+    const isUrgent = this.handler.hasUnresolvedOrders() && !this.isHalted;
     if (this.probeTimeMs !== undefined) {
-      const baseMs = this.answers.isOverloadedAt(this.probeTimeMs) ? connectTimeoutMs : probeTimeoutMs;
+      const baseMs = isUrgent && !this.answers.isOverloadedAt(this.probeTimeMs) ? probeTimeoutMs : connectTimeoutMs;
       // No validator is better while all are silent.
       const isSilenceShared =
         this.handler.usesDirectPath() &&
@@ -380,7 +398,7 @@ export class Session {
     if (this.probeTimeMs !== undefined) return;
 
     const maxHeadAgeMs =
-      this.handler.hasUnresolvedOrders() || this.head.isAgeOverstated || this.lagMonitor.isConfirming(performance.now())
+      isUrgent || this.head.isAgeOverstated || this.lagMonitor.isConfirming(performance.now())
         ? unresolvedProbeDelayMs
         : idleProbeDelayMs;
     const delayMs = unconfirmedTimeMs === undefined ? maxHeadAgeMs : unconfirmedProbeDelayMs;

@@ -13,11 +13,7 @@ import type { OpenTransport, Transport } from "./transport.js";
 
 const maxTransferPauseMs = 500;
 const maxTransferTimeoutMs = 256_000;
-const longReplyKinds: readonly ValidatorMessage["kind"][] = [
-  "updatesReply",
-  "accountReply",
-  "marketsReply",
-];
+const longReplyKinds: readonly ValidatorMessage["kind"][] = ["updatesReply", "accountReply", "marketsReply"];
 
 /** What all the links of one client share. */
 export interface LinkContext {

@@ -197,7 +197,12 @@ test("C63: a status with the certificate of another height is rejected", async (
 
 test("C61: a first validator that never sends a heartbeat is left", async (context) => {
   const alterMessage = (message) => (message.kind === "provenHeartbeats" ? undefined : message);
-  await waitForFailure(context, /withheld a heartbeat/, () => alterMessage, () => {});
+  await waitForFailure(
+    context,
+    /withheld a heartbeat/,
+    () => alterMessage,
+    () => {},
+  );
 });
 
 test("C63: a validator that admits its lag is left by the client's clock", async (context) => {
@@ -211,5 +216,7 @@ test("C63: a validator that admits its lag is left by the client's clock", async
       return message.kind === "status" ? { ...lastStatus, ageMs: 1900n } : undefined;
     };
   };
-  await waitForFailure(context, /no recent block|no result above/, makeAlterMessage, (trader) => waitForUpdate(context, trader));
+  await waitForFailure(context, /no recent block|no result above/, makeAlterMessage, (trader) =>
+    waitForUpdate(context, trader),
+  );
 });

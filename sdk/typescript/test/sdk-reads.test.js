@@ -107,7 +107,10 @@ test("long lists are exact after every update", async (context) => {
     await submitUntilSaved(() => trader.cancelOrder(cancel, expiryBlocks));
     ids.push(order.clientOrderId);
     const { openOrders, usedIdRuns } = await trader.readAccountWithUsedIds();
-    assert.deepEqual(openOrders.map(({ order }) => order.clientOrderId), ids);
+    assert.deepEqual(
+      openOrders.map(({ order }) => order.clientOrderId),
+      ids,
+    );
     assert.equal(usedIdRuns.at(-1).last, order.clientOrderId);
   }
 });

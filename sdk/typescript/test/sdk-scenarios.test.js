@@ -33,7 +33,11 @@ test("the markets monitor follows the shared scenarios", () => {
     move: () => monitor.resetDeadline(),
     push: (fields) => monitor.onPush(makeHeader(fields)),
     result: (fields, line) =>
-      assert.equal(monitor.detectWithholding(makeHeader(fields), 500, Number(fields[3])), fields[4] === "withheld", line),
+      assert.equal(
+        monitor.detectWithholding(makeHeader(fields), 500, Number(fields[3])),
+        fields[4] === "withheld",
+        line,
+      ),
   });
 });
 

@@ -122,6 +122,7 @@ test("C55: a validator cannot keep a trader from signing by answering late", asy
     epoch: 1,
     height: 2n ** 63n,
     ageMs: 0n,
+    isQuorumLost: false,
   });
   const failure = await waitUntil("the trader leaves", () => {
     network.heldFrames = trader.getStatus().validator === undefined ? undefined : [];

@@ -223,7 +223,8 @@ class Comparison {
       return make_error("the orders of account {} differ by their ids", account);
     for (const auto& [id, view] : std::exchange(unchanged_orders_[account], orders)) {
       const bool is_open = orders.contains(id);
-      if (is_open ? orders[id] != view : !engine_.has_deferred_cancels(account) || !engine_.find_open_orders(account, {&id, 1}).empty())
+      if (is_open ? orders[id] != view
+                  : !engine_.has_deferred_cancels(account) || !engine_.find_open_orders(account, {&id, 1}).empty())
         return make_error("order {} of account {} changed without an event", id, account);
     }
     return {};

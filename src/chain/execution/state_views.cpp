@@ -51,7 +51,8 @@ size_t compute_leaf_count(size_t account_count, const SlotSet& due_slots, size_t
 
 // Fills `entries` for the accounts of `indexes`, and returns the buffer that they refer to.
 Bytes make_entries(const StateData& state, const crypto::EpochSecret& secret, const SlotSet& due_slots,
-                   const ListPageMaker& pages, std::span<const AccountIndex> indexes, std::span<HeartbeatEntry> entries) {
+                   const ListPageMaker& pages, std::span<const AccountIndex> indexes,
+                   std::span<HeartbeatEntry> entries) {
   Bytes buffer;
   buffer.reserve(indexes.size() * reserved_view_bytes);
   std::vector<size_t> offsets{0};  // Of each view and each page.

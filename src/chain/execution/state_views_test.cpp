@@ -54,7 +54,8 @@ TEST_F(StateViewsTest, EveryHeartbeatProvesTheStateUnderTheHeader) {
   for (const crypto::TraderKeys& trader : traders) {
     const AccountId account = trader.get_account_id();
     const uint32_t index = proofs.find_index(account).value();
-    const auto& [heartbeat, leaf, view_encoding, page_encoding, is_page_complete, is_scheduled] = proofs.get_entries()[index];
+    const auto& [heartbeat, leaf, view_encoding, page_encoding, is_page_complete, is_scheduled] =
+        proofs.get_entries()[index];
     EXPECT_EQ(heartbeat.update_height, chain.state.get_latest_update_height(account));
     EXPECT_EQ(decode<AccountView>(view_encoding).value(), chain.state.get_account_summary(account));
     EXPECT_EQ(get_page(trader), list_all(trader));
@@ -104,7 +105,8 @@ TEST_F(StateViewsTest, ALongListIsCompleteOncePerPeriodAndOtherwiseHasTheBlocksC
     chain.submit(traders[1], PlaceOrder{step, 0, Side::sell, test_price - 10, Size(1)});
     place_orders(traders[0], 1000 + 2 * step, 1);
     const ListPage lists = list_all(traders[0]);
-    const ListPage changes{base_height, {step, 100 + step, 1000 + 2 * step}, {lists.open_orders.back()}, {lists.used_id_runs.back()}};
+    const ListPage changes{
+        base_height, {step, 100 + step, 1000 + 2 * step}, {lists.open_orders.back()}, {lists.used_id_runs.back()}};
     const HeartbeatEntry& entry = get_entry(traders[0]);
     EXPECT_EQ(get_page(traders[0]), entry.is_scheduled ? lists : changes);
     EXPECT_EQ(entry.is_page_complete, entry.is_scheduled);

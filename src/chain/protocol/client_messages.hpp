@@ -174,7 +174,9 @@ struct Status {
   Height height;
   uint64_t age_ms = 0;
   std::optional<ResultCertificate> certificate;  // The newest, unless the trader knows its height already.
-  TUVALO_FIELDS(state, epoch, height, age_ms, certificate)
+  // The validator hears more than a third of stake but no quorum, so no other validator can be making blocks.
+  bool is_quorum_lost = false;
+  TUVALO_FIELDS(state, epoch, height, age_ms, certificate, is_quorum_lost)
 };
 
 struct LoginResult {

@@ -85,9 +85,10 @@ class Client {
   virtual void synchronize(std::function<void()> on_synchronized) = 0;
 
   // One validator proves the account's newest heartbeat, which is of its latest update or later, and values it at marks
-  // of the last 0.9 s. The height is no lower than the latest update that the client knows, an earlier read of the account, or any
-  // AccountOptions::resume_after. Outside a stall it is also no lower than the client's at add_account() and at the end
-  // of synchronize(), for which a read may wait 1 s. A read fails after 5 s unless a reply is arriving.
+  // of the last 0.9 s. The height is no lower than the latest update that the client knows, an earlier read of the
+  // account, or any AccountOptions::resume_after. Outside a stall it is also no lower than the client's at
+  // add_account() and at the end of synchronize(), for which a read may wait 1 s. A read fails after 5 s unless a reply
+  // is arriving.
   virtual void read_account(const protocol::AccountId& account, protocol::AccountDetail detail,
                             std::function<void(Result<protocol::AccountSnapshot>)> on_read) = 0;
   void read_account(const protocol::AccountId& account,

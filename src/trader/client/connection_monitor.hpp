@@ -14,7 +14,8 @@ struct Demand {
   Instant stall_time;                         // When `is_stalled` last became true. A brief stall is no reason to move.
   std::optional<Duration> schedule_interval;  // Set while the validator should push a leader schedule this often.
   std::optional<Instant> leader_frame_time;   // The latest on a link to another validator. Set if one is open.
-  bool needs_new_head = false;  // The validator is about to be left for its lag, and a status may still prevent that.
+  bool needs_new_head = false;   // The validator is about to be left for its lag, and a status may still prevent that.
+  Duration min_stall_timeout{};  // Set while the validator says that no other one can have a newer block.
 };
 
 TUVALO_NAMED_ENUM(MonitorAction, none, send_probe, probe_all_validators, leave_silent, leave_unconfirmed, leave_stalled,
@@ -41,6 +42,7 @@ class ConnectionMonitor {
   MonitorAction poll(const Demand& demand, Instant now);
   Instant get_next_deadline(const Demand& demand) const;
 
+  bool has_preconfirmation_since(Instant time) const { return preconfirmation_time_ >= time; }
   Instant get_frame_time() const { return frame_time_; }
   // The latest time at which no validator had answered a probe.
   Instant get_shared_silence_time() const { return shared_silence_time_; }

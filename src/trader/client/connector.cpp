@@ -3,9 +3,14 @@
 namespace tuvalo::client {
 
 constexpr size_t max_attempt_count = 5;
-// When this many attempts have no answer, the cause is more often overload than silence, so further ones wait longer.
+// When this many attempts have no answer, or one is past its handshake, the cause is more often overload than silence,
+// so further ones wait longer.
 constexpr size_t prompt_attempt_count = 3;
 constexpr int64_t late_attempt_delay_factor = 3;
+constexpr int64_t answered_attempt_delay_factor = 8;
+// An attempt that times out has wasted both ends' work. Hedging deals with silence, so only an urgent client needs its
+// slot.
+constexpr int64_t idle_connect_timeout_factor = 4;
 constexpr Duration urgent_hedge_delay = 25ms;
 constexpr Duration idle_hedge_delay = 250ms;
 // When thousands of clients start at once, a short timeout discards their handshakes just before they finish.
@@ -18,8 +23,9 @@ constexpr Duration stable_connection_age = 1s;
 constexpr size_t immediate_retry_count = 8;
 // After this many failures in a row, a client that was connected doubts the consensus keys that it knows.
 constexpr size_t stale_key_failure_count = 64;
-constexpr Duration retry_delay_step = 5ms;
-constexpr Duration max_retry_delay = 100ms;
+constexpr Duration first_retry_delay = 5ms;
+constexpr size_t failures_per_doubling = 8;
+constexpr size_t max_retry_exponent = 7;
 
 std::vector<protocol::ValidatorInfo> Connector::get_ranked_validators() {
   if (!rank_seed_) rank_seed_ = context_.environment.random.generate_u64();
@@ -39,17 +45,19 @@ std::vector<protocol::ValidatorInfo> Connector::get_ranked_validators() {
 
 Instant Connector::get_next_deadline(bool is_urgent) const {
   if (primary_) return Instant::max();
+  if (attempts_.empty()) return attempt_time_ + retry_delay_;
+  const bool has_open_attempt = std::ranges::any_of(attempts_, &Link::has_connected);
+  int64_t factor = has_open_attempt ? answered_attempt_delay_factor : 1;
   // Up to a third of the targets may be silent, and may come first.
-  if (!has_connected_ && !is_urgent && !attempts_.empty()) {
+  if (!has_connected_ && !is_urgent) {
     const protocol::CommitteePtr committee = context_.get_verifier().get_latest_committee();
     const size_t target_count = context_.options.seeds.size() + (committee ? committee->get_validators().size() : 0);
     if (attempts_.size() >= target_count) return Instant::max();
-    return attempt_time_ + (next_target_index_ == 1 ? first_choice_hedge_delay : idle_hedge_delay);
+    return attempt_time_ + std::max(next_target_index_ == 1 ? first_choice_hedge_delay : 0s, factor * idle_hedge_delay);
   }
   if (attempts_.size() >= max_attempt_count) return Instant::max();
-  if (attempts_.empty()) return attempt_time_ + retry_delay_;
+  if (attempts_.size() >= prompt_attempt_count) factor = std::max(factor, late_attempt_delay_factor);
   const Duration normal_delay = context_.head.has_head() ? idle_hedge_delay : startup_hedge_delay;
-  const int64_t factor = attempts_.size() < prompt_attempt_count ? 1 : late_attempt_delay_factor;
   return attempt_time_ + std::max(retry_delay_, factor * (is_urgent ? urgent_hedge_delay : normal_delay));
 }
 
@@ -60,8 +68,11 @@ void Connector::set_next_target(protocol::ValidatorIndex validator) {
 
 void Connector::poll(bool is_urgent, Duration connect_timeout) {
   if (context_.get_now() < get_next_deadline(is_urgent)) return;
-  open_next_attempt(is_urgent || context_.head.has_head() ? connect_timeout
-                                                          : std::max(connect_timeout, startup_connect_timeout));
+  if (is_urgent) return open_next_attempt(connect_timeout);
+  const Duration min_timeout = context_.head.has_head()
+                                   ? idle_connect_timeout_factor * context_.options.timeouts.connect
+                                   : startup_connect_timeout;
+  open_next_attempt(std::max(connect_timeout, min_timeout));
 }
 
 // Seeds follow the validators, for a client whose validator set is too old to reach anyone. A validator whose
@@ -118,8 +129,12 @@ bool Connector::release(Link& link) {
     return false;
   }
   ++failure_count_;
-  const auto delayed_count = static_cast<int64_t>(failure_count_ - std::min(failure_count_, immediate_retry_count));
-  retry_delay_ = context_.add_jitter(std::min(retry_delay_step * delayed_count, max_retry_delay));
+  retry_delay_ = {};
+  if (failure_count_ > immediate_retry_count) {
+    const size_t exponent =
+        std::min((failure_count_ - immediate_retry_count) / failures_per_doubling, max_retry_exponent);
+    retry_delay_ = context_.add_jitter(first_retry_delay * (int64_t{1} << exponent));
+  }
   if (rejecting && (!has_connected_ || failure_count_ >= stale_key_failure_count))
     rejecting_validators_.insert(*rejecting);
   return true;

@@ -152,7 +152,9 @@ TEST_P(FaultyValidatorTest, ValidatorsThatWithholdTheCopyDelayOnlyOneRead) {
 
 TEST_P(FaultyValidatorTest, OneValidatorAloneCannotGiveAFalseAnswer) {
   silence_last_validators(GetParam() - 1);
-  const auto deny_account = [](AccountReply& reply) { return (reply.result = protocol::ReadFailure::unknown_account), true; };
+  const auto deny_account = [](AccountReply& reply) {
+    return (reply.result = protocol::ReadFailure::unknown_account), true;
+  };
   for (const bool is_halted : {false, true}) {
     chain.is_halted = is_halted;
     for (const auto& lie : std::array<std::function<bool(AccountReply&)>, 2>{deny_account, forge_balance}) {

@@ -1,5 +1,5 @@
-// Finds that the client's validator withholds the heartbeats of one account. A pure state machine, whose TypeScript twin
-// runs the same scenarios.
+// Finds that the client's validator withholds the heartbeats of one account. A pure state machine, whose TypeScript
+// twin runs the same scenarios.
 //
 // A login starts a period in which a heartbeat must come. If none does, either the account is not registered or the
 // validator is faulty, and only a verified update or more than a third of stake can tell which.

@@ -156,11 +156,11 @@ Error Reader::make_timeout_error(const Read& read) const {
                     "without the open orders",
                     read_timeout / 1s)};
   }
-  return {fmt::format("no validator {} the read within {} s at height {} or above; the last verified height is {}, "
-                      "with age {} ms",
-                      connector_.get_primary() != nullptr ? "proved" : "answered",
-                      (read.deadline - read.start_time) / 1s, read.known_height, context_.head.get_height(),
-                      context_.head.get_age(context_.get_now()) / 1ms)};
+  return {
+      fmt::format("no validator {} the read within {} s at height {} or above; the last verified height is {}, "
+                  "with age {} ms",
+                  connector_.get_primary() != nullptr ? "proved" : "answered", (read.deadline - read.start_time) / 1s,
+                  read.known_height, context_.head.get_height(), context_.head.get_age(context_.get_now()) / 1ms)};
 }
 
 void Reader::fail_read(uint64_t request_id, const Error& error) {
@@ -225,7 +225,8 @@ bool Reader::accept_heartbeat(Read& read, const protocol::ResultHeader& header) 
 Result<> Reader::on_reply(Link& link, const protocol::AccountReply& reply) {
   Read* read = take_request(link, reply.request_id, true);
   if (read == nullptr) return {};
-  if (has_waited_in_stall(*read, relay_delay)) relay_.exchange_certificates(link, link.get_height(), context_.get_now());
+  if (has_waited_in_stall(*read, relay_delay))
+    relay_.exchange_certificates(link, link.get_height(), context_.get_now());
   if (const auto* failure = std::get_if<ReadFailure>(&reply.result)) {
     add_failure(link, reply.request_id, *failure);
     return {};

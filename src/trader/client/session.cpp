@@ -80,17 +80,22 @@ void Session::set_timer(Instant deadline) {
   });
 }
 
+bool Session::is_urgent() const {
+  const bool is_halted = state_ == ClientState::stalled && min_stall_timeout_ > Duration::zero();
+  return (orders_.get_unresolved_count() > 0 && !is_halted) || reader_.is_busy() || is_stall_doubtful();
+}
+
 Demand Session::get_demand() {
   const auto oldest = orders_.find_oldest_unanswered(context_.head.get_height());
   return {oldest ? std::optional(oldest->send_time) : std::nullopt,
-          orders_.get_unresolved_count() > 0 || reader_.is_busy() || state_ == ClientState::connecting ||
-              is_stall_doubtful(),
+          is_urgent() || state_ == ClientState::connecting,
           is_primary_stalled_ || state_ == ClientState::connecting,
           status_time_,
           stall_time_,
           leader_links_.is_usable() ? std::optional(block_interval_) : std::nullopt,
           leader_links_.get_frame_time(),
-          lag_monitor_.is_confirming(context_.get_now())};
+          lag_monitor_.is_confirming(context_.get_now()),
+          min_stall_timeout_};
 }
 
 void Session::poll() {
@@ -123,12 +128,11 @@ void Session::poll() {
   witness_links_.poll();
   reader_.poll(monitor_.get_connect_timeout());
   if (context_.get_now() >= recovery_.get_next_deadline()) recovery_.poll(monitor_.get_connect_timeout());
-  const bool is_urgent = orders_.get_unresolved_count() > 0 || reader_.is_busy() || is_stall_doubtful();
-  connector_.poll(is_urgent, monitor_.get_connect_timeout());
+  connector_.poll(is_urgent(), monitor_.get_connect_timeout());
   report_status();
 
   Instant deadline =
-      std::min({connector_.get_next_deadline(is_urgent), recovery_.get_next_deadline(), reader_.get_next_deadline(),
+      std::min({connector_.get_next_deadline(is_urgent()), recovery_.get_next_deadline(), reader_.get_next_deadline(),
                 leader_links_.get_next_deadline(), witness_links_.get_next_deadline(),
                 refusal_search_.get_next_deadline(), synchronizer_.get_next_deadline()});
   if (connector_.get_primary() != nullptr) {
@@ -181,6 +185,8 @@ void Session::watch_lag() {
 
 void Session::probe_other_validator() {
   if (connector_.get_primary() == nullptr || orders_.get_unresolved_count() == 0) return;
+  // Each probe costs a light client a handshake. It moves in a stall anyway, unless promises show that blocks go on.
+  if (!uses_direct_path() && is_primary_stalled_ && !monitor_.has_preconfirmation_since(stall_time_)) return;
   const Duration timeout = monitor_.scale_timeout(context_.options.timeouts.lag);
   const Instant move_time = stall_prober_.get_move_time(monitor_.scale_timeout(context_.options.timeouts.stall));
   if (context_.get_now() >= move_time) {

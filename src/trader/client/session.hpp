@@ -84,6 +84,8 @@ class Session final : public Client,
   // Delivers the reads that ended by `time`.
   void release_held_reads(Instant time);
   void adopt_primary(Link& link);
+  // Orders cannot end in a halt, and the first heartbeat after it is pushed.
+  bool is_urgent() const;
   bool is_stall_doubtful() const { return is_primary_stalled_ && state_ == ClientState::live; }
   void report_status();
   void poll_synchronizer();
@@ -200,6 +202,7 @@ class Session final : public Client,
   std::optional<protocol::Height> resend_height_;
   bool is_primary_stalled_ = false;  // By its own ages. The client moves then, even while the state stays `live`.
   Instant stall_time_;
+  Duration min_stall_timeout_{};  // As in Demand.
   ClientStatus reported_status_;
   Instant report_time_;
 

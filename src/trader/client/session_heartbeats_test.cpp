@@ -84,7 +84,8 @@ struct HeartbeatTest : testing::Test {
   // The true reply to a read of `detail`.
   protocol::ProvenAccount record_proof(TestClient& reader, const protocol::AccountId& subject, AccountDetail detail) {
     std::optional<protocol::ProvenAccount> proven;
-    intercept_messages<AccountReply>(chain, 1, [&](const AccountReply& reply) { return (proven = std::get<ProvenAccount>(reply.result)), true; });
+    intercept_messages<AccountReply>(
+        chain, 1, [&](const AccountReply& reply) { return (proven = std::get<ProvenAccount>(reply.result)), true; });
     reader.client->read_account(subject, detail, [](const auto& /*snapshot*/) {});
     chain.loop.run_for(50ms);
     chain.loop.filter_server_frame = nullptr;
@@ -157,6 +158,32 @@ TEST_F(HeartbeatTest, AnIdleClientReportsAHaltAndAccusesNobodyAfterIt) {
   chain.loop.run_for(10s);
   EXPECT_EQ(trader.client->get_status().state, ClientState::live);
   EXPECT_THAT(trader.errors, testing::Each(HasSubstr("no recent block")));
+}
+
+TEST_F(HeartbeatTest, AClientWithOrdersMovesOnceInAHaltAndTradesAfterIt) {
+  chain.is_halted = chain.is_quorum_lost = chain.is_losing_batches = true;
+  chain.loop.run_for(2500ms);
+  for (auto& validator : chain.validators) validator.free_counts = {};
+  chain.loop.run_for(100ms);
+  trader.submit(account);
+  const size_t frame_count = chain.loop.frame_count;
+  chain.loop.run_for(6s);
+  EXPECT_THAT(trader.errors, SizeIs(1));
+  // A request and a reply each second, and the order with its refusal.
+  EXPECT_LE(chain.loop.frame_count - frame_count, 2 * 7 + 2);
+  chain.is_halted = chain.is_quorum_lost = chain.is_losing_batches = false;
+  for (auto& validator : chain.validators) validator.free_counts.fill(100'000);
+  chain.loop.run_for(100ms);
+  trader.submit(account);
+  ASSERT_TRUE(trader.wait_until_resolved());
+  EXPECT_THAT(trader.saved, ElementsAre(trader.submitted.back()));
+}
+
+TEST_F(HeartbeatTest, AValidatorThatFalselyReportsALostQuorumIsLeftWithinTwoSeconds) {
+  chain.validators[0].is_cut_off = chain.is_quorum_lost = true;
+  const Height height = make_update();
+  chain.loop.run_for(2s);
+  EXPECT_THAT(trader.update_heights, ElementsAre(height));
 }
 
 TEST_F(HeartbeatTest, OneValidatorProvesADrop) {

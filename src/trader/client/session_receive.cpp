@@ -9,6 +9,9 @@ constexpr Duration login_retry_delay = 250ms;
 // An order sealed to the previous epoch's key is sealed again this long after the client saw the new epoch, which
 // leaves time for it to execute before that key runs out.
 constexpr uint64_t reseal_after_blocks = protocol::previous_key_blocks - 12;
+// The mean time for which a client stays with a validator that has lost its quorum. Its word could be false, but then
+// the check for a lag causes one move sooner.
+constexpr Duration halt_move_interval = 16s;
 // How often a client that is kept current by updates measures their age.
 constexpr Duration age_sample_interval = 1s;
 
@@ -82,6 +85,8 @@ Result<> Session::handle(Link& link, const protocol::Status& status) {
   context_.head.on_status(status.height, get_age(status), status_time_);
   if (status.height == context_.head.get_height())
     context_.head.classify_status(get_age(status), context_.options.timeouts.stall, status_time_);
+  if (status.is_quorum_lost != (min_stall_timeout_ > Duration::zero()))
+    min_stall_timeout_ = status.is_quorum_lost ? context_.add_jitter(halt_move_interval) : Duration::zero();
   TUVALO_TRY(check_primary_status(status));
   if (std::exchange(is_primary_new_, false)) orders_.resend_old_bundles(!resend_height_);
   TUVALO_TRY(prepare_sealer(link.get_epoch()));

@@ -15,6 +15,7 @@ struct ChainStatus {
   protocol::Height finalized_height;
   Duration age{};
   bool is_behind_quorum = false;  // This validator's execution trails that of a quorum by several blocks.
+  bool is_quorum_lost = false;    // As protocol::Status::is_quorum_lost.
 };
 
 struct ExpiryWindow {

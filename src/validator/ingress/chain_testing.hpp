@@ -142,9 +142,11 @@ class ScriptedChain : public protocol::TestChain {
   std::deque<Validator> validators;
 
   bool is_halted = false;
+  bool is_quorum_lost = false;          // What the validators say.
   bool are_accounts_registered = true;  // If not, nothing links to the next updates, and none has a heartbeat.
   bool has_heartbeats = true;
-  // The account's open orders have the ids 1 to this. A change reaches an account with its next complete page or update.
+  // The account's open orders have the ids 1 to this. A change reaches an account with its next complete page or
+  // update.
   size_t open_order_count = 0;
   // From the next block's round to the one that validators name as open. By default a client holds no promise.
   uint64_t open_round_offset = 4;
@@ -261,8 +263,8 @@ class ScriptedChain : public protocol::TestChain {
     for (Validator& validator : validators) {
       if (!validator.ingress) continue;
       const Duration age = loop.get_now() - validator.result_time;
-      validator.ingress->set_status(
-          {age > 500ms ? protocol::ChainState::stalled : protocol::ChainState::live, get_height(), age});
+      validator.ingress->set_status({age > 500ms ? protocol::ChainState::stalled : protocol::ChainState::live,
+                                     get_height(), age, false, is_quorum_lost});
       validator.send_grant();
     }
     loop.post_after(50ms, [this] { tick(); });
@@ -373,7 +375,8 @@ class ScriptedChain : public protocol::TestChain {
     return page;
   }
 
-  // The first two test accounts count as registered from the start, and others once they have logged in or had an update.
+  // The first two test accounts count as registered from the start, and others once they have logged in or had an
+  // update.
   execution::StateProofsPtr make_state_proofs(const Updates& updates) {
     const uint64_t tick = loop.get_wall_time_ms() / protocol::heartbeat_tick_ms;
     const uint64_t tick_count = tick - std::exchange(heartbeat_tick_, tick);
@@ -390,8 +393,11 @@ class ScriptedChain : public protocol::TestChain {
       const ByteView page = views->buffers.emplace_back(
           encode(make_page(is_complete ? std::nullopt : std::optional(update->second.previous_height),
                            std::exchange(page_order_counts_[account], open_order_count))));
-      const protocol::Heartbeat heartbeat{account, {}, heights.empty() ? protocol::Height() : *heights.rbegin(),
-                                          view_hash, protocol::compute_page_hash(page)};
+      const protocol::Heartbeat heartbeat{account,
+                                          {},
+                                          heights.empty() ? protocol::Height() : *heights.rbegin(),
+                                          view_hash,
+                                          protocol::compute_page_hash(page)};
       views->entries.push_back({heartbeat, protocol::compute_hash(heartbeat), view, page, is_complete, is_scheduled});
     }
     return std::make_shared<const execution::StateProofs>(std::move(views));

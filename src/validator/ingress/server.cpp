@@ -202,7 +202,8 @@ Server::Handled Server::handle(Session& session, const protocol::StatusRequest& 
 
 protocol::Status Server::make_status() const {
   const Duration age = std::max(Duration::zero(), status_.age + (get_now() - status_time_));
-  return {get_state_at_age(status_.state, age), get_epoch(), get_height(), static_cast<uint64_t>(age / 1ms)};
+  return {get_state_at_age(status_.state, age), get_epoch(),  get_height(),
+          static_cast<uint64_t>(age / 1ms),     std::nullopt, status_.is_quorum_lost};
 }
 
 // A new epoch goes out with each connection's next message, so that thousands are not written to at once.

@@ -231,7 +231,8 @@ class Server final : public Ingress, public std::enable_shared_from_this<Server>
   Instant forward_deadline_ = Instant::max();
 
   RecentRevocations revocations_;
-  std::shared_ptr<ReadScheduler> read_scheduler_ = std::make_shared<ReadScheduler>(environment_.loop, environment_.clock);
+  std::shared_ptr<ReadScheduler> read_scheduler_ =
+      std::make_shared<ReadScheduler>(environment_.loop, environment_.clock);
   size_t pending_read_count_ = 0;
   boost::unordered_flat_map<protocol::AccountId, size_t, FixedBytesHash> owner_read_counts_;
   size_t unswept_byte_count_ = 0;  // of the replies since close_slow_sessions() was last scheduled

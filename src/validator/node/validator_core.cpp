@@ -77,13 +77,14 @@ void ValidatorCore::on_tick(Instant due_time) {
   keys_->on_tick(now);
   const ingress::ChainStatus previous = get_chain_status();
   is_behind_quorum_ = peers_.is_behind_quorum();
+  is_quorum_lost_ = peers_.get_connectivity(now) == health::Connectivity::below_quorum;
   update_status();
   if (const bool lacks_history = status_.history.missing_block_count > 0;
       std::exchange(lacks_history_, lacks_history) != lacks_history) {
     update_peers();
   }
   if (status_.state != previous.state || status_.finalized_height != previous.finalized_height ||
-      is_behind_quorum_ != previous.is_behind_quorum) {
+      is_behind_quorum_ != previous.is_behind_quorum || is_quorum_lost_ != previous.is_quorum_lost) {
     ingress_->post([status = get_chain_status()](ingress::Ingress& ingress) { ingress.set_status(status); });
   }
   // A report makes this validator present, which gives a newcomer its voting stake.

@@ -99,7 +99,7 @@ class ValidatorCore final : public Validator, private ledger::Host {
   // Whether blocks would carry its reports and attestations. In a halt they would only fill its lane.
   bool is_following_chain() const;
   ingress::ChainStatus get_chain_status() const {
-    return {status_.state, status_.finalized_height, status_.age, is_behind_quorum_};
+    return {status_.state, status_.finalized_height, status_.age, is_behind_quorum_, is_quorum_lost_};
   }
   void save_finality_time(Instant time);
   api::BlockAge compute_certified_block_age(const ledger::LedgerStatus& ledger);
@@ -155,6 +155,7 @@ class ValidatorCore final : public Validator, private ledger::Host {
   bool is_former_member_ = false;  // or not yet a member
   bool lacks_history_ = false;
   bool is_behind_quorum_ = false;
+  bool is_quorum_lost_ = false;
 
   mutable std::mutex status_mutex_;
   ValidatorStatus status_;  // written on the core loop
