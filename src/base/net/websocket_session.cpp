@@ -101,16 +101,20 @@ class WebSocketHandle final : public WebSocket {
       : session_(std::move(session)), mailbox_(std::move(mailbox)) {}
 
   void send(std::string message) override {
+    send_deferred([message = std::move(message)]() mutable { return std::move(message); });
+  }
+
+  void send_deferred(std::function<std::string()> build_message) override {
     const std::lock_guard lock(outbox_->mutex);
-    outbox_->messages.push_back(std::move(message));
+    outbox_->messages.push_back(std::move(build_message));
     if (outbox_->messages.size() > 1) return;
     mailbox_->post([weak_session = session_, outbox = outbox_] {
       std::unique_lock outbox_lock(outbox->mutex);
-      std::vector<std::string> messages = std::exchange(outbox->messages, {});
+      const auto builders = std::exchange(outbox->messages, {});
       outbox_lock.unlock();
       const auto session = weak_session.lock();
       if (!session) return;
-      for (std::string& queued : messages) session->queue_message(std::move(queued));
+      for (const auto& build : builders) session->queue_message(build());
     });
   }
 
@@ -130,7 +134,7 @@ class WebSocketHandle final : public WebSocket {
   // One task of the server thread takes all the messages that are waiting by then.
   struct Outbox {
     std::mutex mutex;
-    std::vector<std::string> messages;
+    std::vector<std::function<std::string()>> messages;
   };
 
   std::shared_ptr<Outbox> outbox_ = std::make_shared<Outbox>();

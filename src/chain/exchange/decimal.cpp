@@ -50,9 +50,11 @@ Result<protocol::Money> parse_money(std::string_view text) {
 
 std::string format_multiple(int64_t count, protocol::Decimal unit) {
   const Wide scaled = multiply(count, unit.mantissa);
-  std::string text = fmt::format("{:0{}}", scaled < 0 ? -scaled : scaled, unit.scale + 1);
+  std::string text = fmt::to_string(scaled < 0 ? -scaled : scaled);
+  if (text.size() <= unit.scale) text.insert(0, unit.scale + 1 - text.size(), '0');
   if (unit.scale > 0) text.insert(text.end() - unit.scale, '.');
-  return fmt::format("{}{}", scaled < 0 ? "-" : "", text);
+  if (scaled < 0) text.insert(text.begin(), '-');
+  return text;
 }
 
 std::string format_price(protocol::Price price, const protocol::MarketParameters& market) {

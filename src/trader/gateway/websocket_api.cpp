@@ -43,12 +43,12 @@ class ApiSession {
 
   void on_message(std::string_view message) {
     const SocketRequest request = parse_socket_request(message);
-    // A bot sends everything on one socket, whose thread is then busier than the account's loop. So the body is built
-    // here.
     const Reply reply = [socket = socket_, id = json::serialize(request.id)](ApiResult<ReplyBody> body) {
-      const ApiResult<json::value> result = build_result(std::move(body));
-      socket->send(fmt::format(R"({{"id":{},"status":{},"{}":{},"rateLimits":[]}})", id, get_http_status(result),
-                               result ? "result" : "error", format_body(result)));
+      socket->send_deferred([id, body = std::move(body)]() mutable {
+        const ApiResult<json::value> result = build_result(std::move(body));
+        return fmt::format(R"({{"id":{},"status":{},"{}":{},"rateLimits":[]}})", id, get_http_status(result),
+                           result ? "result" : "error", format_body(result));
+      });
     };
     if (const ApiResult<> started = start(request, reply); !started) reply(tl::unexpected(started.error()));
   }
