@@ -244,6 +244,22 @@ TEST_F(HttpTest, WebSocketEchoesAndReportsClose) {
   websocket->send("ignored");
 }
 
+TEST_F(HttpTest, WebSocketSendsABurstWholeAndInOrderBeforeItCloses) {
+  std::vector<std::string> messages;
+  std::string expected;
+  for (size_t index = 0; index < 2'000; ++index) {
+    const size_t size = index % 500 == 7 ? 0xffff : index % 126;
+    messages.emplace_back(size, static_cast<char>('a' + index % 26));
+    expected += (size < 126 ? "\x81"s + static_cast<char>(size) : "\x81\x7e\xff\xff"s) + messages.back();
+  }
+  Tcp::socket socket = open_websocket({.on_open = [&](const std::shared_ptr<WebSocket>& websocket) {
+    for (const std::string& message : messages) websocket->send_deferred([&] { return message; });
+    websocket->close();
+  }});
+  const std::string close_frame = "\x88\x02\x03\xe8";
+  EXPECT_TRUE(read_until(socket, close_frame).ends_with("\r\n\r\n" + expected + close_frame));
+}
+
 TEST_F(HttpTest, WebSocketClosesSlowReader) {
   options.max_websocket_queued_bytes = 1'000'000;
   std::promise<std::shared_ptr<WebSocket>> opened;
