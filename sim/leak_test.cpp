@@ -250,6 +250,20 @@ const std::map<std::string, Script> scripts{
        order.trigger_price = oracle_price + 10'000;
        return {0, order};
      }},
+    {"protected pegs",
+     [](uint64_t index) -> ScriptedAction {
+       if (index % 8 == 0) return {0, SetMakerProtection{0, 1'000, Size(0), 1}};
+       if (index % 8 == 7) return {1, make_order(index, Side::sell, oracle_price - 100)};
+       PlaceOrder order = make_order(index, Side::buy, oracle_price);
+       order.peg_offset = -10;
+       return {0, order};
+     }},
+    {"attached orders",
+     [](uint64_t index) -> ScriptedAction {
+       PlaceOrder order = make_order(index + 1, Side::buy, oracle_price - 10);
+       order.stop_loss_price = oracle_price - 100;
+       return {0, order};
+     }},
 };
 
 std::vector<std::pair<std::string, std::string>> list_differences(const ScriptedRun& first, const ScriptedRun& second) {

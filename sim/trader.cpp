@@ -80,7 +80,23 @@ TradingAction Trader::draw_action() {
   if (percentile < 28) return ModifyOrder{recent_id, 0, price, size};
   if (percentile < 36) return AmendOrder{recent_id, 0, price, size};
   if (percentile < 40) return CancelAll{};
-  return PlaceOrder{next_client_order_id_++, 0, scheduler.draw_chance(50) ? Side::buy : Side::sell, price, size};
+  if (percentile < 42) return SetMakerProtection{0, 1'000, size + 3};
+  PlaceOrder order{next_client_order_id_++, 0, scheduler.draw_chance(50) ? Side::buy : Side::sell, price, size};
+  const int64_t gain_ticks = order.side == Side::buy ? 5 : -5;
+  if (percentile < 52) {
+    order.peg_offset = static_cast<int32_t>((price - oracle_price).value);
+    order.price = price + gain_ticks;
+  } else if (percentile < 56) {
+    order.expiry_time_ms = client_->get_expiry(default_expiry_blocks).value_or(Expiry()).time_ms;
+  } else if (percentile < 60) {
+    order.take_profit_price = price + gain_ticks;
+    order.stop_loss_price = price - gain_ticks;
+  } else if (percentile < 62) {
+    order = {order.client_order_id, 0,    order.side,        Price(0), size,
+             TimeInForce::ioc,      true, OrderType::market, 500,      TriggerType::trailing_stop};
+    order.trailing_bps = 10;
+  }
+  return order;
 }
 
 void Trader::submit_order() {

@@ -65,6 +65,14 @@ const texts: Partial<Record<Reason, string>> = {
   trigger_refused: "It was refused when it triggered.",
   total_size_filled: "Its new size had already filled.",
   open_interest_cap: "The market has reached its cap on open interest.",
+  maker_protection: "Your maker protection reached its limit.",
+  maker_protection_tripped: "Your maker protection has tripped in this market. Set it again to place resting orders.",
+  peg_limit: "The oracle price plus the offset is beyond the order's limit.",
+  peg_crossed: "The oracle price moved the order across another one.",
+  invalid_expiry: "The order's expiry has passed.",
+  good_till_date: "The order has expired.",
+  invalid_trailing_bps: "A trailing distance must be from 0.1% to 10%, in steps of 0.1%.",
+  linked_order: "A linked order has fired, or the entry opened no position.",
 };
 
 /** With `parameters`, the text states the limit that was broken. */

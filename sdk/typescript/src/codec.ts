@@ -200,12 +200,15 @@ export function compact<T>(codec: Codec<T>): Codec<T> {
 export const u8 = defineInteger(1, (view, offset) => view.getUint8(offset));
 export const u16 = defineInteger(2, (view, offset) => view.getUint16(offset, true));
 export const u32 = defineInteger(4, (view, offset) => view.getUint32(offset, true));
-/** Two's complement. No compact encoding has one. */
+/** Two's complement, or mapped like `i64` inside `compact`. */
 export const i32: Codec<number> = {
-  read: (reader) => u32.read(reader) | 0,
+  read(reader) {
+    const bits = u32.read(reader);
+    return reader.isCompact ? (bits >>> 1) ^ -(bits & 1) : bits | 0;
+  },
   write(writer, value) {
     if (value !== (value | 0)) throw new CodecError(`expected a signed 32-bit integer, not ${value}`);
-    u32.write(writer, value >>> 0);
+    u32.write(writer, (writer.isCompact ? (value << 1) ^ (value >> 31) : value) >>> 0);
   },
 };
 export const u64 = defineBigInteger(0n, (view, offset) => view.getBigUint64(offset, true));

@@ -31,6 +31,7 @@ export type { Statement, StatementEntry, StatementOptions } from "./statement.js
 export { Trader } from "./trader.js";
 export type { Amendment, BatchOperation, Operation, OrderRequest, Transfer } from "./submission.js";
 export type { BatchOptions, SubmitOptions, TraderEvents, TraderOptions, TraderStatus } from "./trader.js";
+export type { TwapOptions, TwapResult, TwapSlice } from "./twap.js";
 export type { TlsCertificate } from "./endorsement.js";
 export type { OpenTransport, Transport, TransportOptions } from "./transport.js";
 export type { WebSocketOptions } from "./websocket-transport.js";

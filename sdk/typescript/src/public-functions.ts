@@ -14,6 +14,7 @@ import {
   checked,
   integerIn,
   objectOf,
+  oneOf,
   optional,
   satisfying,
 } from "./argument-checks.js";
@@ -22,14 +23,18 @@ import * as keys from "./crypto/keys.js";
 import * as decimals from "./decimal.js";
 import * as fees from "./fees.js";
 import { accountId, traderKeys, viewerKey } from "./key-checks.js";
+import * as orders from "./schema/place-order.js";
 import type { Decimal } from "./schema/trading.js";
 import * as statements from "./statement.js";
+import { Trader } from "./trader.js";
 import type * as transports from "./transport.js";
+import * as twap from "./twap.js";
 import * as webSockets from "./websocket-transport.js";
 
 const codec = satisfying("a codec", (value) => typeof (value as { read?: unknown } | null)?.read === "function");
+const positiveBigInt = satisfying("a bigint above 0", (value) => typeof value === "bigint" && value > 0n);
 const unit = objectOf<Decimal>({
-  mantissa: satisfying("a bigint above 0", (value) => typeof value === "bigint" && value > 0n),
+  mantissa: positiveBigInt,
   scale: integerIn(0, 255),
 });
 const checkPhraseOptions = objectOf<{ bip39Passphrase: string }>({ bip39Passphrase: optional(anyString) });
@@ -59,6 +64,26 @@ export const formatAccountId = checked({ accountId })(accountIds.formatAccountId
 export const getFeeRates = checked({ market: anyObject, rollingVolume: anyBigInt })(fees.getFeeRates);
 export const parseUnits = checked({ text: anyString, unit })(decimals.parseUnits);
 export const formatUnits = checked({ count: anyBigInt, unit })(decimals.formatUnits);
+
+export const getAttachedOrderId = checked({ entryId: anyBigInt, trigger: oneOf(["take_profit", "stop"]) })(
+  orders.getAttachedOrderId,
+);
+
+export const runTwap = checked({
+  trader: satisfying("a Trader", (value) => value instanceof Trader),
+  options: objectOf<twap.TwapOptions>({
+    market: integerIn(0, 2 ** 16 - 1),
+    side: oneOf(["buy", "sell"]),
+    size: positiveBigInt,
+    sliceCount: integerIn(1, 100_000),
+    intervalMs: integerIn(0, 2 ** 31 - 1),
+    firstClientOrderId: anyBigInt,
+    price: optional(positiveBigInt),
+    maxSlippageBps: optional(integerIn(0, 2 ** 16 - 1)),
+    reduceOnly: optional(anyBoolean),
+    signal: optional(satisfying("an AbortSignal", (value) => value instanceof AbortSignal)),
+  }),
+})(twap.runTwap);
 
 export const readStatement = checked({
   options: objectOf<statements.StatementOptions>({

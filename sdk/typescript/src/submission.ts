@@ -130,13 +130,15 @@ function checkAtomicShape(operations: readonly Operation[]): void {
     order.kind === "placeOrder" &&
     order.timeInForce === "post_only" &&
     order.type === "limit" &&
-    order.trigger === "none";
+    order.trigger === "none" &&
+    !order.takeProfitPrice &&
+    !order.stopLossPrice;
   const index = operations.findIndex(
     (order, index) => firstOrderIndex >= 0 && index >= firstOrderIndex && !isQuote(order),
   );
   if (index < 0) return;
   throw new TypeError(
-    `submitBatch: operations[${index}] is not a post_only limit order without a trigger, and with isAtomic only ` +
+    `submitBatch: operations[${index}] is not a post_only limit order without a trigger or attachments, and with isAtomic only ` +
       "such orders may follow the leading cancelOrder operations",
   );
 }

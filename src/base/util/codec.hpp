@@ -9,6 +9,8 @@
 //
 // An enum needs `constexpr E get_last_value(E)` in its namespace; its values are 0 to that value without gaps.
 // A class with private state defines `void encode_to(Encoder&) const` and `void decode_from(Decoder&)`.
+// A struct whose fields depend on its value defines `write_fields(write)` and `read_fields(decoder, read)`, which serve
+// this codec and the compact one.
 // A stored struct gains fields with `TUVALO_FIELDS(old_field, since_format<2>, new_field)`. Encoding writes them all.
 // Decoding skips those after the marker, which keep their values, if the Decoder's format version is lower.
 #pragma once
@@ -60,6 +62,8 @@ inline constexpr bool is_raw<std::array<T, N>> = is_raw<T>;
 
 template <class T>
 concept Sequence = requires(T& sequence) { sequence.resize(0); };
+template <class T>
+concept VariableStruct = requires(const T& value) { value.write_fields(Tie()); };
 template <class T>
 concept Sorted = requires { typename T::key_compare; };
 
@@ -115,6 +119,8 @@ class Encoder {
       write_fixed<sizeof value>(&value);
     } else if constexpr (requires { value.encode_to(*this); }) {
       value.encode_to(*this);
+    } else if constexpr (VariableStruct<T>) {
+      value.write_fields([this](const auto&... fields) { write_values(fields...); });
     } else if constexpr (requires { value.get_fields(); }) {
       std::apply([&](const auto&... fields) { write_values(fields...); }, value.get_fields());
     } else if constexpr (is_instance<T, std::optional>) {
@@ -211,6 +217,8 @@ class Decoder {
       value = static_cast<T>(read_at_most(static_cast<Raw>(get_last_value(T{})), "an enum value is unknown"));
     } else if constexpr (requires { value.decode_from(*this); }) {
       value.decode_from(*this);
+    } else if constexpr (VariableStruct<T>) {
+      value.read_fields(*this, [this](auto&... fields) { read(fields...); });
     } else if constexpr (requires { value.get_fields(); }) {
       std::apply([&](auto&... fields) { static_cast<void>((read_field(fields) && ...)); }, value.get_fields());
     } else if constexpr (is_instance<T, std::optional>) {

@@ -66,6 +66,8 @@ class CompactEncoder {
     } else if constexpr (Sequence<T>) {
       write_varint(value.size());
       for (const auto& element : value) write_value(element);
+    } else if constexpr (VariableStruct<T>) {
+      value.write_fields([this](const auto&... fields) { (write_value(fields), ...); });
     } else {
       std::apply([&](const auto&... fields) { (write_value(fields), ...); }, value.get_fields());
     }
@@ -116,6 +118,8 @@ class CompactDecoder {
       read_alternative(value, input_.read<uint8_t>());
     } else if constexpr (Sequence<T>) {
       read_sequence(value);
+    } else if constexpr (VariableStruct<T>) {
+      value.read_fields(input_, [this](auto&... fields) { (read_value(fields), ...); });
     } else {
       std::apply([&](auto&... fields) { (read_value(fields), ...); }, value.get_fields());
     }

@@ -124,7 +124,7 @@ struct BlockWork {
   uint32_t total = 0;  // For admission control. No rule reads it.
   uint16_t account_steps = 0;
   bool is_valuation_charged = false;
-  bool has_changed_margin = false;  // By a change of leverage or a transfer of isolated margin.
+  bool has_changed_margin = false;  // By a change of leverage or maker protection, or a transfer of isolated margin.
   // Of the cross group, before each of the account's actions and each visit of a taker to its orders.
   int64_t lowest_free_margin = INT64_MAX;
 };
@@ -154,6 +154,7 @@ struct alignas(64) Account {
   uint16_t cancelled_trigger_count = 0;  // They await removal, and are not part of `trigger_count`.
   bool is_liquidating = false;           // For the cross positions.
   bool is_in_review_queue = false;
+  bool has_maker_protection = false;  // In any market.
 
   void set_isolated_margin(Position& position, Wide margin) {
     constexpr auto max_term = static_cast<int64_t>(max_money / max_market_count);

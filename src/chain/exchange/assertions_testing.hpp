@@ -40,6 +40,14 @@ class VenueTest : public testing::Test, public TestVenue {
   }
   void add_to_fund(protocol::Money amount) { ASSERT_TRUE(exchange.deposit_to_insurance_fund(amount)); }
 
+  // Ends the block and returns the reason of each order that it cancelled.
+  std::vector<std::string_view> finish_block_with_cancels(AccountIndex account) {
+    std::vector<std::string_view> reasons;
+    for (const auto& event : finish_block<protocol::OrderCancelledEvent>(account))
+      reasons.push_back(get_name(event.reason));
+    return reasons;
+  }
+
   // Ends the block and returns its events of one type.
   template <class Event>
   std::vector<Event> finish_block(std::optional<AccountIndex> account = {}) {

@@ -65,7 +65,8 @@ class Selection {
  private:
   void visit_lists(auto&& visit) {
     const auto visit_position = [&](Position& position) {
-      if (position.reduce_only_orders.count > 0) visit(position, position.reduce_only_orders);
+      if (position.reduce_only_orders.count > 0 && !filter_.is_quotes_only)
+        visit(position, position.reduce_only_orders);
       if (position.plain_orders.count > 0 && !filter_.reduce_only_side) visit(position, position.plain_orders);
     };
     if (filter_.scope == CancelScope::triggers || account_.resting_order_count == 0) return;
@@ -77,23 +78,28 @@ class Selection {
   }
 
   void visit_triggers(auto&& visit) {
-    if (account_.trigger_count == 0 || (filter_.scope == CancelScope::resting && state_.fired_triggers.empty())) return;
+    if (account_.trigger_count == 0 || filter_.is_quotes_only ||
+        (filter_.scope == CancelScope::resting && state_.fired_triggers.empty()))
+      return;
     visit_trigger_orders(state_, index_, [&](TriggerOrder& trigger) {
       const protocol::PlaceOrder& order = trigger.order;
       if (trigger.cancel_reason || filter_.market.value_or(order.market) != order.market) return;
-      if (filter_.spares_due_isolated_triggers && is_due_for_isolated_position(order)) return;
+      if (filter_.spares_due_isolated_triggers && is_due_for_isolated_position(trigger)) return;
       if (filter_.spares_protective && trigger.is_protective()) return;
       const CancelScope scope = trigger.phase == TriggerPhase::fired ? CancelScope::resting : CancelScope::triggers;
       if (filter_.scope != CancelScope::all && filter_.scope != scope) return;
-      if (!filter_.reduce_only_side || (order.reduce_only && order.side == filter_.reduce_only_side)) visit(trigger);
+      if (!filter_.reduce_only_side ||
+          (order.reduce_only && order.side == filter_.reduce_only_side && trigger.phase != TriggerPhase::unfilled))
+        visit(trigger);
     });
   }
 
-  bool is_due_for_isolated_position(const protocol::PlaceOrder& order) const {
+  bool is_due_for_isolated_position(const TriggerOrder& trigger) const {
+    const protocol::PlaceOrder& order = trigger.order;
     const Market& market = state_.markets[order.market];
     const Position* position = account_.positions.find(order.market);
     return position != nullptr && position->is_isolated() && position->get_closable_lots(order.side) > 0 &&
-           market.is_active(state_.time_ms) && is_trigger_due(order, market.get_report());
+           market.is_active(state_.time_ms) && is_trigger_due(state_, trigger, market.get_report());
   }
 
   State& state_;
@@ -125,7 +131,8 @@ int64_t remove_account_orders(State& state, AccountIndex account, CancelledLists
   for (; count < deferred_cancels_per_turn && !lists.empty(); ++count) {
     auto& [orders, reason] = lists.front();
     const Order order = state.books[orders.first];
-    state.emit(account, protocol::OrderCancelledEvent{order.client_order_id, order.market, reason, Size(order.size)});
+    report_cancel(state, account, {order.client_order_id, order.market, reason, Size(order.size)});
+    if (order.has_terms) erase_order_terms(state, {account, order.client_order_id});
     state.books.remove(orders.first, orders);
     if (orders.count > 0) continue;
     --state.accounts[account].positions.find(order.market)->cancelled_list_count;
@@ -182,6 +189,23 @@ void mark_trigger_cancelled(State& state, AccountIndex account, TriggerOrder& tr
   trigger.cancel_reason = reason;
   --state.accounts[account].trigger_count;
   if (state.accounts[account].cancelled_trigger_count++ == 0) state.cancelled_orders.try_emplace(account);
+}
+
+void cancel_expired_orders(State& state) {
+  auto& queue = state.expiry_queue;
+  for (int64_t count = 0; count < expiries_per_block && !queue.empty() && queue.begin()->first <= state.time_ms;) {
+    const OrderKey key = queue.extract(queue.begin()).value().second;
+    const OrderIndex index = state.books.find_order(key);
+    // A snapshot omits the expiry of a marked resting order, so marked orders must not count.
+    if (index != no_index ? is_cancelled(state, state.books[index]) : state.triggers.at(key).cancel_reason.has_value())
+      continue;
+    ++count;
+    if (index != no_index) {
+      cancel_resting_order(state, index, CancelReason::good_till_date);
+    } else {
+      cancel_trigger_order(state, key, CancelReason::good_till_date);
+    }
+  }
 }
 
 void remove_cancelled_orders(State& state) {

@@ -17,6 +17,7 @@ struct CancelFilter {
   std::optional<Side> reduce_only_side{};  // Selects only the reduce-only orders on this side.
   bool spares_protective = false;
   bool spares_due_isolated_triggers = false;  // They only wait for their market to resume matching.
+  bool is_quotes_only = false;                // Selects only the resting orders that are not reduce-only.
 };
 
 // Within the budget it cancels resting orders, then trigger orders, each by client order id. Returns the work done.
@@ -25,6 +26,9 @@ int64_t cancel_orders(State& state, AccountIndex account, const CancelFilter& fi
 // These mark orders as cancelled. `list` must not be empty, and its margin must already be released.
 void queue_cancelled_list(State& state, AccountIndex account, Position& position, const CancelledList& list);
 void mark_trigger_cancelled(State& state, AccountIndex account, TriggerOrder& trigger, CancelReason reason);
+
+// Cancels the orders whose `expiry_time_ms` has come, within the block's budget.
+void cancel_expired_orders(State& state);
 
 // Removes marked orders and emits their events, the accounts taking turns.
 void remove_cancelled_orders(State& state);

@@ -3,6 +3,7 @@
 #include "exchange/bulk_cancel.hpp"
 #include "exchange/dead_man_switch.hpp"
 #include "exchange/id_compaction.hpp"
+#include "exchange/maker_protection.hpp"
 #include "exchange/settings.hpp"
 
 namespace tuvalo::exchange {
@@ -49,6 +50,13 @@ int64_t compute_reserved_entries(const State& state, Account& account, size_t ta
   return base_reserved_entries + static_cast<int64_t>(multiply(collateral, shared_size / 2) / total);
 }
 
+TradingResult check_trigger_entries(const State& state, Account& account, int64_t count) {
+  if (account.trigger_count + count > max_triggers_per_account ||
+      account.cancelled_trigger_count > max_triggers_per_account)
+    return refuse(TradingRefusal::too_many_orders);
+  return check_table_entry(state, account, account.trigger_count + count - 1, state.triggers.size(), shared_triggers);
+}
+
 void cancel_unbacked_orders(State& state, AccountIndex index) {
   const int64_t backed_count = base_entries + get_collateral(state, state.accounts[index]) / collateral_per_entry;
   cancel_orders_above(state, index, unbacked_entry_factor * backed_count);
@@ -59,8 +67,10 @@ void trim_unbacked_state(State& state) {
        index += trim_interval_blocks) {
     Account& account = state.accounts[index];
     if (account.used_ids.get_run_count() > base_id_runs) queue_id_compaction(state, index);
-    reset_idle_settings(state, index,
-                        base_entries + unbacked_entry_factor * (get_collateral(state, account) / collateral_per_entry));
+    const int64_t kept_count =
+        base_entries + unbacked_entry_factor * (get_collateral(state, account) / collateral_per_entry);
+    reset_idle_settings(state, index, kept_count);
+    trim_maker_protections(state, index, kept_count);
     if (account.open_position_count == 0 && get_collateral(state, account) < collateral_per_entry)
       cancel_orders_above(state, index, 0);
     if (is_trigger_table_crowded(state)) cancel_unbacked_orders(state, index);
@@ -81,8 +91,9 @@ WithdrawalLimit compute_withdrawal_limit(const State& state, AccountIndex index)
   const Margins cross = compute_cross_margins(state, account);
   const Wide free_equity = compute_free_equity(cross, notional);
 
-  const int64_t entry_count = std::max<int64_t>(
-      {account.resting_order_count, account.trigger_count, count_switches(state, index), base_entries});
+  const int64_t entry_count =
+      std::max<int64_t>({account.resting_order_count, account.trigger_count, count_switches(state, index),
+                         count_maker_protections(state, index), base_entries});
   const int64_t free_collateral =
       std::max<int64_t>(compute_collateral(account, cross) - (entry_count - base_entries) * collateral_per_entry, 0);
   if (free_collateral < std::min<Wide>(free_equity, max_money / 2))

@@ -33,6 +33,9 @@ int64_t compute_reserved_entries(const State& state, Account& account, size_t ta
   return check_backing(state, account, entry_count);
 }
 
+// Whether `account` may add `count` trigger orders.
+[[nodiscard]] TradingResult check_trigger_entries(const State& state, Account& account, int64_t count);
+
 // Cancels the orders of an account that has lost most of the collateral that backed them.
 void cancel_unbacked_orders(State& state, AccountIndex index);
 

@@ -48,6 +48,12 @@ Result<protocol::Money> parse_money(std::string_view text) {
   return protocol::Money(TUVALO_TRY(parse_multiple(text, micro_usd, "amount", "smallest amount")));
 }
 
+Result<int32_t> parse_peg_offset(std::string_view text, const protocol::MarketParameters& market) {
+  const int64_t ticks = TUVALO_TRY(parse_price(text, market)).value;
+  if (!std::in_range<int32_t>(ticks)) return make_error("{} is more than {} ticks from zero", text, INT32_MAX);
+  return static_cast<int32_t>(ticks);
+}
+
 std::string format_multiple(int64_t count, protocol::Decimal unit) {
   const Wide scaled = multiply(count, unit.mantissa);
   std::string text = fmt::to_string(scaled < 0 ? -scaled : scaled);

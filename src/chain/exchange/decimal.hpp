@@ -7,6 +7,7 @@ namespace tuvalo::exchange {
 
 // `text` is digits with an optional minus sign and decimal point. An error names the tick, the lot or the micro-USD.
 [[nodiscard]] Result<protocol::Price> parse_price(std::string_view text, const protocol::MarketParameters& market);
+[[nodiscard]] Result<int32_t> parse_peg_offset(std::string_view text, const protocol::MarketParameters& market);
 [[nodiscard]] Result<protocol::Size> parse_size(std::string_view text, const protocol::MarketParameters& market);
 [[nodiscard]] Result<protocol::Money> parse_money(std::string_view text);
 

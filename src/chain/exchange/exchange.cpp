@@ -1,6 +1,7 @@
 #include "exchange/exchange.hpp"
 
 #include "crypto/hash.hpp"
+#include "exchange/attached_orders.hpp"
 #include "exchange/bulk_cancel.hpp"
 #include "exchange/collateral.hpp"
 #include "exchange/dead_man_switch.hpp"
@@ -8,6 +9,7 @@
 #include "exchange/funding.hpp"
 #include "exchange/id_compaction.hpp"
 #include "exchange/liquidation.hpp"
+#include "exchange/maker_protection.hpp"
 #include "exchange/margin.hpp"
 #include "exchange/mark_move.hpp"
 #include "exchange/market_state.hpp"
@@ -128,6 +130,7 @@ void Exchange::begin_block(uint64_t height, uint64_t time_ms, const CascadeLimit
   expire_blocked_ids(*state_);
   expire_transfer_holds(*state_);
   fire_dead_man_switches(*state_);
+  cancel_expired_orders(*state_);
 }
 
 void Exchange::update_marks() { move_marks(*state_); }
@@ -135,6 +138,7 @@ void Exchange::update_marks() { move_marks(*state_); }
 void Exchange::end_block() {
   update_funding(*state_);
   move_marks(*state_);
+  match_crossed_pegs(*state_);
   // Triggers go first, so that a stop can close a position that the same mark would liquidate.
   fire_triggers(*state_);
   check_changed_accounts(*state_);
@@ -144,6 +148,7 @@ void Exchange::end_block() {
   if (!state_->move.is_active()) close_settled_markets(*state_);
   remove_cancelled_orders(*state_);
   trim_unbacked_state(*state_);
+  cancel_unfilled_attachments(*state_);
   compact_queued_ids(*state_);
 }
 

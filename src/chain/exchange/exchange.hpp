@@ -86,7 +86,8 @@ class Exchange {
   [[nodiscard]] Result<> check_market_state(protocol::MarketId market, protocol::MarketState market_state,
                                             protocol::Price settlement_price) const;
 
-  // Discards the previous block's events and fires expired dead-man switches. `height` and `time_ms` never decrease.
+  // Discards the previous block's events, fires expired dead-man switches and cancels expired orders. `height` and
+  // `time_ms` never decrease.
   void begin_block(uint64_t height, uint64_t time_ms, const CascadeLimits& limits = {});
   // Does a bounded amount of funding, liquidation and trigger work. The rest waits for the next block.
   void end_block();

@@ -134,6 +134,57 @@ BENCHMARK(measure_scale)
     ->Iterations(200)
     ->UseManualTime();
 
+// One block that only reports a new price in each of 120 markets, with 1,000,000 resting orders. The first argument is
+// the percentage of them that is pegged, and the second the number of trailing stops.
+void measure_price_update(benchmark::State& state) {
+  constexpr MarketId market_count = 120;
+  constexpr int64_t mark = 100'000;
+  TestVenue venue;
+  for (MarketId market = 0; market < market_count; ++market)
+    venue.add_market(make_test_market(fmt::format("M{}", market)), mark);
+  for (int count = 0; count < 10'000; ++count) venue.add_account(to_usd(100'000'000));
+  std::mt19937_64 random(1);
+  for (int64_t index = 0; index < 1'000'000 + state.range(1); ++index) {
+    const int64_t sign = random() % 2 == 0 ? 1 : -1;
+    const int64_t offset = -sign * static_cast<int64_t>(10 + random() % 2'000);
+    protocol::PlaceOrder order = venue.make_order(sign, mark + offset, random() % market_count);
+    if (index >= 1'000'000) {
+      order = venue.make_stop(sign, 0, order.market);
+      order.reduce_only = false;
+      order.trigger = protocol::TriggerType::trailing_stop;
+      order.trailing_bps = trailing_step_bps * (1 + random() % 100);
+    } else if (index % 100 < state.range(0)) {
+      order.peg_offset = static_cast<int32_t>(offset);
+      order.price = protocol::Price(mark + sign * 1'000);
+    }
+    TUVALO_ASSERT(venue.exchange.apply(index % 10'000, order));
+    if (index % 4'096 == 0) venue.advance_block(0);
+  }
+  venue.advance_block();
+  double worst_seconds = 0;
+  while (state.KeepRunning()) {
+    const double seconds = measure_seconds([&] {
+      const protocol::Price price(mark + static_cast<int64_t>(venue.height % 7));
+      for (MarketId market = 0; market < market_count; ++market)
+        TUVALO_ASSERT(venue.exchange.set_oracle_price(market, price));
+      venue.exchange.update_marks();
+      venue.advance_block();
+    });
+    state.SetIterationTime(seconds);
+    worst_seconds = std::max(worst_seconds, seconds);
+  }
+  state.counters["worst_us"] = 1e6 * worst_seconds;
+  state.counters["resting_orders"] = static_cast<double>(venue.exchange.get_resting_order_count());
+}
+BENCHMARK(measure_price_update)
+    ->ArgNames({"pegged_percent", "trailing_stops"})
+    ->Args({0, 0})
+    ->Args({50, 0})
+    ->Args({50, 100'000})
+    ->Iterations(1'000)
+    ->UseManualTime()
+    ->Unit(benchmark::kMicrosecond);
+
 void measure_snapshot(benchmark::State& state) {
   const LargeVenue venue(10);
   while (state.KeepRunning()) {

@@ -22,7 +22,7 @@ Wide compute_impact_excess(State& state, const Market& market, Side side, int64_
   MakerSimulator makers(state, market);
   visit_open_orders(state, market.id, side, market.band_limit[get_opposite(side)], [&](OrderIndex index) {
     const Order& order = state.books[index];
-    const int64_t ticks = get_sign(side) * (order.price - market.get_mark());
+    const int64_t ticks = get_sign(side) * (state.books.get_price(order) - market.get_mark());
     // Later orders are no better, so the sum cannot become positive any more.
     if (excess <= 0 && ticks <= 0) return false;
     if (is_new_order(state, index)) return true;

@@ -25,6 +25,9 @@ inline constexpr uint32_t max_resting_orders_per_account = 1 << 17;
 inline constexpr uint32_t max_triggers_per_account = 256;
 inline constexpr uint32_t max_blocked_ids_per_account = 1 << 16;
 inline constexpr uint32_t min_dead_man_timeout_ms = 100;
+// A block checks one trailing stop for each rate in use, so the rates are few.
+inline constexpr uint16_t trailing_step_bps = 10;
+inline constexpr uint16_t max_trailing_bps = 1'000;
 
 // Windows, in blocks. Each covers the longest time from the signing of an action to its execution.
 inline constexpr uint64_t blocked_id_blocks = 40;
@@ -72,6 +75,8 @@ inline constexpr int64_t triggers_per_block = 4'096;
 inline constexpr int64_t triggers_per_turn = 64;
 inline constexpr int64_t trigger_retries_per_block = 1'024;
 inline constexpr int64_t trigger_steps_per_block = 8'192;
+inline constexpr int64_t crossed_pegs_per_block = 4'096;
+inline constexpr int64_t expiries_per_block = 8'192;
 inline constexpr int64_t bulk_cancels_per_block = 8'192;
 inline constexpr int64_t guaranteed_cancels_per_action = 4;
 inline constexpr int64_t min_deferred_cancels_per_block = 4'096;

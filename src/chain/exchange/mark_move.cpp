@@ -153,6 +153,8 @@ void advance_marks(State& state, int64_t step) {
     if (market.move_ticks == 0) continue;
     market.set_mark(market.get_mark() + compute_moved_ticks(market, step, move.step_count) -
                     compute_moved_ticks(market, move.step, move.step_count));
+    for (const Side side : both_sides)
+      state.trailing_stops[market.id][side].record_mark(-get_sign(side) * market.get_mark());
   }
   move.step = step;
   state.budget.liquidation_work -= std::ssize(state.markets) / positions_per_work_unit;

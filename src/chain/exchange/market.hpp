@@ -143,7 +143,8 @@ struct Market {
   bool is_matching_suspended(uint64_t time_ms) const {
     return is_lagging(time_ms) && std::abs(get_report() - mark) > compute_lag_tolerance();
   }
-  int64_t get_worst_price(Side side) const { return side == Side::buy ? 1 : max_price; }
+  // Whether the exchange itself may send an order to the book: a trigger order, or a pegged one that has crossed.
+  bool can_fire(uint64_t time_ms) const { return is_active(time_ms) && !is_matching_suspended(time_ms); }
   // Requires `price` <= `max_price`.
   Wide get_notional(int64_t price, int64_t size) const { return multiply(price * parameters.tick_lot_value, size); }
   uint16_t get_max_leverage() const { return static_cast<uint16_t>(bps_scale / tiers.front().initial_bps); }

@@ -24,7 +24,7 @@ TradingResult check_mark(const Market& market, Price price) {
 // Returns false if `market` has no order left.
 bool cancel_next_order(State& state, const Market& market) {
   for (const Side side : both_sides) {
-    const OrderIndex index = find_open_match(state, market.id, side, market.get_worst_price(side));
+    const OrderIndex index = find_open_match(state, market.id, side, get_widest_limit(side));
     if (index == no_index) continue;
     cancel_resting_order(state, index, CancelReason::market_settled);
     return true;
@@ -86,6 +86,7 @@ TradingResult report_price(State& state, Market& market, Price price) {
     }
     market.status.oracle_price = price;
     market.derive_values();
+    state.books.set_peg_reference(market.id, price.value);
     state.invalidate_valuations();
   }
   update_mark_trust(state, market);

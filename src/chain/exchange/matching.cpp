@@ -4,6 +4,7 @@
 #include "exchange/collateral.hpp"
 #include "exchange/dead_man_switch.hpp"
 #include "exchange/fees.hpp"
+#include "exchange/maker_protection.hpp"
 #include "exchange/open_orders.hpp"
 #include "exchange/prefetch.hpp"
 #include "exchange/settlement.hpp"
@@ -45,28 +46,37 @@ bool exceeds_open_interest_cap(const Market& market, Wide open_interest) {
 // A liquidation's fee goes to the insurance fund, so it pays for no rebate.
 FillOutcome compute_maker_fill(const State& state, const Market& market, const Ledger& ledger, const Order& order,
                                int64_t size, bool is_liquidation = false) {
+  const int64_t price = state.books.get_price(order);
   const int32_t fee_ppm = get_fee_rates(state, market, order.account).maker_fee_ppm;
   const auto fee = static_cast<int64_t>(
-      compute_fee(market.get_notional(order.price, size), is_liquidation ? std::max(fee_ppm, 0) : fee_ppm));
-  return compute_fill(market, ledger, {order.side, order.price, size, fee, !order.reduce_only});
+      compute_fee(market.get_notional(price, size), is_liquidation ? std::max(fee_ppm, 0) : fee_ppm));
+  return compute_fill(market, ledger, {order.side, price, size, fee, !order.reduce_only});
 }
 
 void simulate_cancel(const Market& market, const Order& order, Ledger& ledger) {
   if (!order.reduce_only) add_open_size(market, ledger.position, order.side, -order.size, ledger.cross);
 }
 
+const MakerProtection* find_quote_protection(const State& state, const Order& order) {
+  return order.reduce_only ? nullptr : find_maker_protection(state, order.account, order.market);
+}
+
+// `allowance` is the most lots that maker protection lets `order` fill, and is above zero.
 Result<Trade, Obstacle> plan_trade(const State& state, const Market& market, const Order& order,
                                    const Ledger& maker_ledger, const Taker& taker, const Ledger& taker_ledger,
-                                   Wide open_interest) {
+                                   Wide open_interest, int64_t allowance) {
   const auto end_maker = [](CancelReason reason) { return tl::unexpected(Obstacle{false, reason}); };
   const auto end_taker = [](CancelReason reason) { return tl::unexpected(Obstacle{true, reason}); };
 
   const int64_t taker_closable = taker_ledger.position.get_closable_lots(taker.side);
   const int64_t maker_closable = maker_ledger.position.get_closable_lots(order.side);
-  int64_t size = std::min(order.size, taker.remaining_size);
+  int64_t size = std::min({order.size, taker.remaining_size, allowance});
   if (taker.reduce_only) size = std::min(size, taker_closable);
   if (size == 0) return end_taker(CancelReason::reduce_only);
   if (has_expired_switch(state, order.account, order.market)) return end_maker(CancelReason::dead_man_switch);
+  if (order.has_terms) {
+    if (const std::optional<CancelReason> reason = find_violated_term(state, order)) return end_maker(*reason);
+  }
   if (order.account == taker.account) return end_maker(CancelReason::self_trade);
   if (order.reduce_only) size = std::min(size, maker_closable);
   if (size == 0) return end_maker(CancelReason::reduce_only);
@@ -81,9 +91,10 @@ Result<Trade, Obstacle> plan_trade(const State& state, const Market& market, con
   if (is_capped) size = neutral_size;
   if (size == 0) return end_taker(CancelReason::open_interest_cap);
 
-  const int64_t taker_fee = compute_taker_fee(state, market, taker, order.price, size);
+  const int64_t price = state.books.get_price(order);
+  const int64_t taker_fee = compute_taker_fee(state, market, taker, price, size);
   Trade trade{compute_maker_fill(state, market, maker_ledger, order, size, taker.is_liquidation),
-              compute_fill(market, taker_ledger, {taker.side, order.price, size, taker_fee}),
+              compute_fill(market, taker_ledger, {taker.side, price, size, taker_fee}),
               size - std::min(size, taker_closable) - std::min(size, maker_closable), is_capped};
   if (!is_fill_allowed(market, maker_ledger, trade.maker)) return end_maker(CancelReason::insufficient_margin);
   if (!taker.is_liquidation && !is_fill_allowed(market, taker_ledger, trade.taker)) {
@@ -137,13 +148,16 @@ bool simulate_match(State& state, const Market& market, Taker& taker) {
   visit_open_orders(state, market.id, get_opposite(taker.side), taker.limit_price, [&](OrderIndex index) {
     const Order& order = state.books[index];
     if (!take_step(taker)) return false;
+    const int64_t allowance = makers.get_allowance(order);
+    if (allowance == 0) return true;
     Ledger& maker_ledger = order.account == taker.account ? taker_ledger : makers.get_ledger(order.account);
-    const auto trade = plan_trade(state, market, order, maker_ledger, taker, taker_ledger, open_interest);
+    const auto trade = plan_trade(state, market, order, maker_ledger, taker, taker_ledger, open_interest, allowance);
     if (!trade) {
       simulate_cancel(market, order, maker_ledger);
       return !trade.error().ends_taker;
     }
     maker_ledger = trade->maker.ledger;
+    makers.count_fill(order, trade->maker.terms.size);
     taker_ledger = trade->taker.ledger;
     taker.remaining_size -= trade->taker.terms.size;
     open_interest += trade->open_interest_change;
@@ -160,19 +174,43 @@ Ledger& MakerSimulator::get_ledger(AccountIndex account) {
   return entry->second;
 }
 
+MakerProtection* MakerSimulator::find_protection(const Order& order) {
+  const MakerProtection* stored = find_quote_protection(state_, order);
+  return stored == nullptr ? nullptr : &protections_.try_emplace(order.account, *stored).first->second;
+}
+
+int64_t MakerSimulator::get_allowance(const Order& order) {
+  const MakerProtection* protection = find_protection(order);
+  return protection == nullptr ? max_size : protection->get_allowance(state_.time_ms);
+}
+
+void MakerSimulator::count_fill(const Order& order, int64_t size) {
+  MakerProtection* protection = find_protection(order);
+  if (protection == nullptr) return;
+  protection->add_fill(state_.time_ms, size);
+  if (!protection->is_tripped()) return;
+  Ledger& ledger = get_ledger(order.account);
+  for (const Side side : both_sides)
+    add_open_size(market_, ledger.position, side, -ledger.position.open_size[side], ledger.cross);
+}
+
 int64_t MakerSimulator::fill_order(const Order& order, int64_t max_lots) {
+  const int64_t allowance = get_allowance(order);
+  if (allowance == 0) return 0;
   Account& account = state_.accounts[order.account];
   const BlockWork& work = state_.get_block_work(account);
   const bool is_first_order = !ledgers_.contains(order.account);
   Ledger& ledger = get_ledger(order.account);
   if (is_first_order)
     ledger.cross.equity -= std::max<Wide>(Wide{get_free_margin(state_, account)} - work.lowest_free_margin, 0);
-  int64_t size = std::min(order.size, max_lots);
+  int64_t size = std::min({order.size, max_lots, allowance});
   if (order.reduce_only) size = std::min(size, ledger.position.get_closable_lots(order.side));
-  if (size > 0 && !work.has_changed_margin && !has_expired_switch(state_, order.account, order.market)) {
+  if (size > 0 && !work.has_changed_margin && !has_expired_switch(state_, order.account, order.market) &&
+      !find_violated_term(state_, order)) {
     const FillOutcome outcome = compute_maker_fill(state_, market_, ledger, order, size);
     if (is_fill_allowed(market_, ledger, outcome)) {
       ledger = outcome.ledger;
+      count_fill(order, size);
       return size;
     }
   }
@@ -195,10 +233,14 @@ std::optional<CancelReason> match(State& state, Market& market, Taker& taker) {
     if (taker.is_liquidation) charge_valuation(state, state.accounts[order.account]);
     record_free_margin(state, state.accounts[order.account]);
     const Ledger maker_ledger = copy_ledger(state, order.account, market.id);
-    const auto trade = plan_trade(state, market, order, maker_ledger, taker,
-                                  copy_ledger(state, taker.account, market.id), market.open_interest);
+    const MakerProtection* protection = find_quote_protection(state, order);
+    const auto trade =
+        plan_trade(state, market, order, maker_ledger, taker, copy_ledger(state, taker.account, market.id),
+                   market.open_interest, protection == nullptr ? max_size : protection->get_allowance(state.time_ms));
     if (trade) {
+      const AccountIndex maker = order.account;
       execute_trade(state, market, index, taker, *trade);
+      if (protection != nullptr) count_quote_fill(state, maker, market.id, trade->maker.terms.size);
     } else if (trade.error().ends_taker) {
       return trade.error().reason;
     } else {

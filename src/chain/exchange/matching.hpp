@@ -27,14 +27,22 @@ class MakerSimulator {
 
   // Invalidates references to other accounts' ledgers.
   Ledger& get_ledger(AccountIndex account);
+  // The most lots that maker protection lets `order` fill after the earlier fills.
+  int64_t get_allowance(const Order& order);
+  // Counts a fill toward maker protection, after it was applied to the owner's ledger.
+  void count_fill(const Order& order, int64_t size);
   // Returns the lots that a taker of `max_lots` would get from `order`, after the earlier fills, even when its
   // owner's free margin was at its lowest of this block.
   int64_t fill_order(const Order& order, int64_t max_lots);
 
  private:
+  // Null unless `order` is a protected quote.
+  MakerProtection* find_protection(const Order& order);
+
   State& state_;
   const Market& market_;
   boost::unordered_flat_map<AccountIndex, Ledger> ledgers_;
+  boost::unordered_flat_map<AccountIndex, MakerProtection> protections_;
 };
 
 // Trades until `taker` is filled or nothing within its limit is left, or returns why its remainder must not rest.

@@ -9,10 +9,35 @@ TriggerIndex& get_trigger_index(State& state, const protocol::PlaceOrder& order)
 
 TriggerIndex::key_type get_trigger_key(const TriggerOrder& trigger) {
   if (trigger.phase != TriggerPhase::armed) return {INT64_MAX, trigger.sequence};
+  if (trigger.order.trigger_price.value == 0) return {INT64_MIN, trigger.sequence};
   return {get_sign(get_trigger_direction(trigger.order)) * trigger.order.trigger_price.value, trigger.sequence};
 }
 
 }  // namespace
+
+void add_order_terms(State& state, const OrderKey& key, const OrderTerms& terms) {
+  state.order_terms.emplace(key, terms);
+  if (terms.expiry_time_ms != 0) state.expiry_queue.emplace(terms.expiry_time_ms, key);
+}
+
+void erase_order_terms(State& state, const OrderKey& key) {
+  const OrderTerms terms = state.order_terms.extract(key).mapped();
+  if (terms.expiry_time_ms != 0) state.expiry_queue.erase({terms.expiry_time_ms, key});
+}
+
+std::optional<CancelReason> find_violated_term(const State& state, const Order& order) {
+  if (!order.has_terms) return std::nullopt;
+  const OrderTerms& terms = state.order_terms.at({order.account, order.client_order_id});
+  if (has_expired(state, terms.expiry_time_ms)) return CancelReason::good_till_date;
+  if (!order.is_pegged) return std::nullopt;
+  const Market& market = state.markets[order.market];
+  if (market.is_mark_stale(state.time_ms)) return CancelReason::stale_oracle;
+  const int64_t price = state.books.get_price(order);
+  const bool is_in_range =
+      price > 0 && price <= market.max_price && market.get_notional(price, order.size) <= max_notional;
+  if (!is_in_range || get_sign(order.side) * (price - terms.peg_limit) > 0) return CancelReason::peg_limit;
+  return std::nullopt;
+}
 
 void shrink_resting_order(State& state, OrderIndex index, int64_t lots) {
   const Order& order = state.books[index];
@@ -25,6 +50,14 @@ void shrink_resting_order(State& state, OrderIndex index, int64_t lots) {
 
 Side get_trigger_direction(const protocol::PlaceOrder& order) {
   return order.trigger == protocol::TriggerType::stop ? order.side : get_opposite(order.side);
+}
+
+bool is_trigger_due(const State& state, const TriggerOrder& trigger, int64_t mark) {
+  const protocol::PlaceOrder& order = trigger.order;
+  if (order.trigger != protocol::TriggerType::trailing_stop) return is_trigger_due(order, mark);
+  return trigger.phase == TriggerPhase::trailing &&
+         state.trailing_stops[order.market][order.side].is_due(order.trailing_bps, trigger.sequence,
+                                                               -get_sign(order.side) * mark);
 }
 
 TriggerPhase get_waiting_phase(const Account& account, const protocol::PlaceOrder& order) {
@@ -57,8 +90,17 @@ void add_trigger_order(State& state, AccountIndex account, const TriggerOrder& t
   state.triggers.emplace(key, trigger);
   get_trigger_index(state, trigger.order).emplace(get_trigger_key(trigger), key);
   if (trigger.phase == TriggerPhase::fired) state.fired_triggers.emplace(trigger.sequence, key);
+  if (trigger.get_expiry_time_ms() != 0) state.expiry_queue.emplace(trigger.get_expiry_time_ms(), key);
   ++state.accounts[account].trigger_count;
   state.accounts[account].protective_count += trigger.is_protective() ? 1 : 0;
+}
+
+void add_trailing_stop(State& state, AccountIndex account, TriggerOrder trigger, int64_t peak) {
+  const protocol::PlaceOrder& order = trigger.order;
+  trigger.phase = TriggerPhase::trailing;
+  add_trigger_order(state, account, trigger);
+  state.trailing_stops[order.market][order.side].add(order.trailing_bps, trigger.sequence,
+                                                     {account, order.client_order_id}, peak);
 }
 
 void queue_fired_trigger(State& state, AccountIndex account, TriggerOrder trigger) {
@@ -71,6 +113,9 @@ TriggerOrder remove_trigger_order(State& state, OrderKey key) {
   const TriggerOrder trigger = state.triggers.extract(key).mapped();
   get_trigger_index(state, trigger.order).erase(get_trigger_key(trigger));
   if (trigger.phase == TriggerPhase::fired) state.fired_triggers.erase(trigger.sequence);
+  if (trigger.phase == TriggerPhase::trailing)
+    state.trailing_stops[trigger.order.market][trigger.order.side].remove(trigger.order.trailing_bps, trigger.sequence);
+  if (trigger.get_expiry_time_ms() != 0) state.expiry_queue.erase({trigger.get_expiry_time_ms(), key});
   Account& account = state.accounts[key.account];
   account.protective_count -= trigger.is_protective() ? 1 : 0;
   --(trigger.cancel_reason ? account.cancelled_trigger_count : account.trigger_count);

@@ -19,6 +19,24 @@ void OrderBooks::prefetch_neighbors(const Order& order) const {
   }
 }
 
+std::pair<int64_t, const OrderBooks::Level*> OrderBooks::find_level(const BookSide& book, int64_t max_key) const {
+  if (book.best_key == no_key) return {no_key, nullptr};
+  for (auto entry = book.directories.lower_bound(get_directory_key(max_key)); entry != book.directories.end();
+       ++entry) {
+    const Directory& directory = directories_[entry->second];
+    uint64_t pages = directory.occupied;
+    if (entry->first == get_directory_key(max_key)) pages &= UINT64_MAX >> (63 - get_page_slot(max_key));
+    for (; pages != 0; pages ^= std::bit_floor(pages)) {
+      const Page& page = pages_[directory.pages[get_highest_slot(pages)]];
+      for (uint64_t levels = page.occupied; levels != 0; levels ^= std::bit_floor(levels)) {
+        const int64_t key = make_key(entry->first, pages, levels);
+        if (key <= max_key) return {key, &page.levels[get_level_slot(key)]};
+      }
+    }
+  }
+  return {no_key, nullptr};
+}
+
 void OrderBooks::release_directory(BookSide& book, int64_t directory_key, uint32_t index) {
   book.directories.erase(directory_key);
   directories_.release(index);
@@ -91,7 +109,7 @@ void OrderBooks::detach_where(const std::function<bool(const Order&)>& predicate
     // The whole level goes, so no neighbor needs new links.
     if (order.previous_in_level == no_index) {
       pages_[order.page].levels[slot] = {};
-      release_level(books_[order.market][order.side], get_key(order), order.page);
+      release_level(get_book(order), get_key(order), order.page);
     }
     order.page = no_index;
   });

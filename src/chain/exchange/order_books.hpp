@@ -2,6 +2,9 @@
 // Price levels are the leaves of a two-level radix tree with bitmaps: 16 levels in a page, 64 pages in a directory.
 // Adding, finding, shrinking and removing an order take constant time, and the B-tree that orders the directories
 // changes only when a directory is created or released.
+//
+// Pegged orders have a tree of their own, keyed by their offset from the market's reference price, so a new reference
+// moves them all in constant time. Readers see both trees merged by price, with fixed orders first at an equal price.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -36,6 +39,9 @@ constexpr int64_t get_sign(Side side) {
   return 1 - 2 * static_cast<int64_t>(side);
 }
 
+// A limit that every order of `side` is within, even a pegged one whose price has left the market's range.
+constexpr int64_t get_widest_limit(Side side) { return -get_sign(side) * (int64_t{1} << 60); }
+
 inline constexpr int generation_bits = 24;
 
 // The orders of one account in one market, newest first. Advancing `generation` cancels them all in constant time.
@@ -47,15 +53,16 @@ struct OrderList {
 
 struct alignas(64) Order {
   ClientOrderId client_order_id = 0;
-  int64_t price = 0;
-  int64_t size = 0;  // Remaining.
+  int64_t price = 0;  // The offset, if `is_pegged`. See OrderBooks::get_price().
+  int64_t size = 0;   // Remaining.
   int64_t filled_size = 0;
   AccountIndex account = 0;
   MarketId market = 0;
   Side side = Side::buy;
-  bool post_only = false;
   bool reduce_only = false;
-  TUVALO_FIELDS(client_order_id, price, size, filled_size, account, post_only, reduce_only)
+  bool post_only : 1 = false;
+  bool is_pegged : 1 = false;
+  bool has_terms : 1 = false;  // It has an entry in State::order_terms.
 
   uint32_t generation : generation_bits = 0;  // That of its OrderList when it was inserted.
   uint32_t page = no_index;                   // `no_index` while the order is detached from its price level.
@@ -95,6 +102,13 @@ class OrderBooks {
  public:
   OrderBooks();
   void add_market() { books_.emplace_back(); }
+  void set_peg_reference(MarketId market, int64_t price) {
+    for (const Side side : both_sides) books_[market][side].pegged.key_offset = get_sign(side) * price;
+  }
+  // A pegged order's price may be outside the market's range.
+  int64_t get_price(const Order& order) const {
+    return order.is_pegged ? order.price + books_[order.market][Side::buy].pegged.key_offset : order.price;
+  }
   uint32_t get_order_count() const { return orders_.get_count(); }
   // The most orders that the books have held, which is what detach_where() scans.
   uint32_t get_peak_order_count() const { return orders_.get_end_index(); }
@@ -117,13 +131,24 @@ class OrderBooks {
 
   // Whether a taker on `taker_side`, limited at `limit_price`, can trade.
   bool is_crossing(MarketId market, Side taker_side, int64_t limit_price) const {
-    return books_[market].values[1 - static_cast<size_t>(taker_side)].best_key >= -get_sign(taker_side) * limit_price;
+    return books_[market].values[1 - static_cast<size_t>(taker_side)].get_best_key() >=
+           -get_sign(taker_side) * limit_price;
+  }
+  // Whether `order`, which is in no book yet, crosses one that is pegged if it is, and fixed if it is not.
+  bool is_crossing_own_kind(const Order& order) const {
+    const Trees& trees = books_[order.market][get_opposite(order.side)];
+    return (order.is_pegged ? trees.pegged : trees.fixed).best_key >= -get_key(order);
+  }
+  // Whether the best bid has reached the best ask. Only a new reference or a cancelled order causes that.
+  bool is_crossed(MarketId market) const {
+    return books_[market][Side::buy].get_best_key() >= -books_[market][Side::sell].get_best_key();
   }
 
   // Returns the first order of `side` that a taker limited at `limit_price` can trade with, or `no_index`.
   OrderIndex find_match(MarketId market, Side side, int64_t limit_price) const {
-    const BookSide& book = books_[market][side];
-    if (book.best_key < get_sign(side) * limit_price) return no_index;
+    const Trees& trees = books_[market][side];
+    if (trees.get_best_key() < get_sign(side) * limit_price) return no_index;
+    const BookSide& book = trees.get_best_key() == trees.fixed.best_key ? trees.fixed : trees.pegged;
     return pages_[book.best_page].levels[get_level_slot(book.best_key)].first;
   }
 
@@ -150,7 +175,7 @@ class OrderBooks {
   // For prefetching: the level that an order would join, or null if finding it would take a search. It reads no page.
   const Level* find_cached_level(MarketId market, Side side, int64_t price) const {
     const int64_t key = get_sign(side) * price;
-    const CachedDirectory& cached = books_[market][side].cache[get_cache_slot(get_directory_key(key))];
+    const CachedDirectory& cached = books_[market][side].fixed.cache[get_cache_slot(get_directory_key(key))];
     if (cached.key != get_directory_key(key)) return nullptr;
     const Directory& directory = directories_[cached.index];
     if ((directory.occupied >> get_page_slot(key) & 1) == 0) return nullptr;
@@ -165,16 +190,26 @@ class OrderBooks {
 
   // Calls `visit(price, level)`, best price first, while it returns true.
   void visit_levels(MarketId market, Side side, auto&& visit) const {
-    for (const auto& [directory_key, index] : books_[market][side].directories) {
+    const BookSide& pegged = books_[market][side].pegged;
+    auto [pegged_key, pegged_level] = find_level(pegged, pegged.best_key);
+    const auto visit_pegged_levels_above = [&, &next_key = pegged_key, &next_level = pegged_level](int64_t key) {
+      for (; next_level != nullptr && next_key + pegged.key_offset > key;
+           std::tie(next_key, next_level) = find_level(pegged, next_key - 1)) {
+        if (!visit(get_sign(side) * (next_key + pegged.key_offset), *next_level)) return false;
+      }
+      return true;
+    };
+    for (const auto& [directory_key, index] : books_[market][side].fixed.directories) {
       const Directory& directory = directories_[index];
       for (uint64_t pages = directory.occupied; pages != 0; pages ^= std::bit_floor(pages)) {
         const Page& page = pages_[directory.pages[get_highest_slot(pages)]];
         for (uint64_t levels = page.occupied; levels != 0; levels ^= std::bit_floor(levels)) {
           const int64_t key = make_key(directory_key, pages, levels);
-          if (!visit(get_sign(side) * key, page.levels[get_level_slot(key)])) return;
+          if (!visit_pegged_levels_above(key) || !visit(get_sign(side) * key, page.levels[get_level_slot(key)])) return;
         }
       }
     }
+    visit_pegged_levels_above(no_key);
   }
 
   // Calls `visit(order)` in priority order while it returns true.
@@ -211,7 +246,7 @@ class OrderBooks {
  private:
   static constexpr int page_bits = 4;
   static constexpr int directory_bits = 6;
-  static constexpr int64_t no_key = INT64_MIN;
+  static constexpr int64_t no_key = INT64_MIN / 2;  // Adding a price to it does not overflow.
 
   // A released page or directory is empty, so it is reused without being initialized again.
   struct Page {
@@ -232,6 +267,7 @@ class OrderBooks {
 
   struct BookSide {
     int64_t best_key = no_key;
+    int64_t key_offset = 0;  // For pegged orders: sign x the reference price.
     uint32_t best_page = no_index;
     uint32_t cached_count = 0;
     uint64_t occupied_cache_slots = 0;  // A bit for each cached directory that has an order.
@@ -239,6 +275,14 @@ class OrderBooks {
     // Direct-mapped, in front of `directories`. Only a cached directory may be empty: it is kept until it is evicted,
     // because a thin book would otherwise create and release one for most orders.
     std::array<CachedDirectory, 64> cache;
+  };
+
+  struct Trees {
+    BookSide fixed;
+    BookSide pegged;
+
+    // sign x the best price of both.
+    int64_t get_best_key() const { return std::max(fixed.best_key, pegged.best_key + pegged.key_offset); }
   };
 
   // A level's key is sign x price, so the best level of either side has the highest key.
@@ -254,6 +298,12 @@ class OrderBooks {
            get_highest_slot(level_bitmap);
   }
 
+  BookSide& get_book(const Order& order) {
+    Trees& trees = books_[order.market][order.side];
+    return order.is_pegged ? trees.pegged : trees.fixed;
+  }
+  // The best level whose key is at most `max_key`, or null.
+  std::pair<int64_t, const Level*> find_level(const BookSide& book, int64_t max_key) const;
   void load_directory(BookSide& book, int64_t directory_key);
   void release_directory(BookSide& book, int64_t directory_key, uint32_t index);
   CachedDirectory find_best_directory(const BookSide& book) const;
@@ -271,7 +321,7 @@ class OrderBooks {
   Pool<Order> orders_;
   Pool<Page> pages_;
   Pool<Directory> directories_;
-  std::vector<BySide<BookSide>> books_;
+  std::vector<BySide<Trees>> books_;
   OrderKeyHash key_hash_;
   std::array<OrderTable, shard_count> shards_;
 };
@@ -314,7 +364,7 @@ inline void OrderBooks::release_level(BookSide& book, int64_t key, uint32_t page
 
 inline void OrderBooks::attach(OrderIndex index) {
   Order& order = orders_[index];
-  BookSide& book = books_[order.market][order.side];
+  BookSide& book = get_book(order);
   const int64_t key = get_key(order);
   order.page = find_or_add_page(book, key);
   book.best_page = key > book.best_key ? order.page : book.best_page;
@@ -334,7 +384,7 @@ inline void OrderBooks::detach(OrderIndex index) {
   Level& level = pages_[order.page].levels[get_level_slot(key)];
   (level.first == index ? level.first : orders_[order.previous_in_level].next_in_level) = order.next_in_level;
   (level.last == index ? level.last : orders_[order.next_in_level].previous_in_level) = order.previous_in_level;
-  if (level.first == no_index) release_level(books_[order.market][order.side], key, order.page);
+  if (level.first == no_index) release_level(get_book(order), key, order.page);
   order.page = no_index;
 }
 

@@ -4,6 +4,7 @@
 #include "exchange/collateral.hpp"
 #include "exchange/dead_man_switch.hpp"
 #include "exchange/id_compaction.hpp"
+#include "exchange/maker_protection.hpp"
 #include "exchange/market_state.hpp"
 #include "exchange/matching.hpp"
 #include "exchange/open_orders.hpp"
@@ -20,6 +21,7 @@ using protocol::TriggerType;
 
 // An order on its way into the book.
 struct Entry {
+  const PlaceOrder& request;
   Market& market;
   Account& account;
   Position& position;
@@ -37,6 +39,8 @@ bool can_rest(TimeInForce time_in_force) {
 }
 
 int64_t compute_limit_price(const Market& market, const PlaceOrder& order) {
+  if (order.peg_offset) [[unlikely]]
+    return market.get_report() + *order.peg_offset;
   if (order.type == OrderType::limit) return order.price.value;
   const int64_t slippage = market.get_mark() * order.max_slippage_bps / bps_scale;
   return order.side == Side::buy ? std::min(market.get_mark() + slippage, market.band_limit[Side::buy])
@@ -44,7 +48,8 @@ int64_t compute_limit_price(const Market& market, const PlaceOrder& order) {
 }
 
 Entry::Entry(State& state, AccountIndex index, const PlaceOrder& order)
-    : market(state.markets[order.market]),
+    : request(order),
+      market(state.markets[order.market]),
       account(state.accounts[index]),
       position(account.positions.find_or_add(order.market)),
       time_in_force(order.time_in_force),
@@ -83,13 +88,13 @@ EntryPrices get_entry_prices(State& state, const Entry& entry) {
   if (!entry.is_market_order) return {taker.limit_price, taker.limit_price};
   const int64_t mark = entry.market.get_mark();
   const OrderIndex index = find_open_match(state, entry.market.id, get_opposite(taker.side), taker.limit_price);
-  const int64_t best = index == no_index ? mark : state.books[index].price;
+  const int64_t best = index == no_index ? mark : state.books.get_price(state.books[index]);
   return {std::max(mark, best), taker.side == Side::buy ? best : std::min(mark, best)};
 }
 
 // `replaced_size` is the open size that a modify gives back. Requires the order's notional to be within `max_notional`.
 TradingResult check_margin(State& state, const Entry& entry, int64_t replaced_size) {
-  const auto& [market, account, position, taker, time_in_force, is_crossing, is_market_order] = entry;
+  const auto& [request, market, account, position, taker, time_in_force, is_crossing, is_market_order] = entry;
   // An order that can only close needs no margin at entry: each of its fills is checked.
   if (is_closing(entry, replaced_size)) return {};
   if (taker.reduce_only) return refuse(TradingRefusal::reduce_only_would_increase);
@@ -119,10 +124,25 @@ TradingResult check_margin(State& state, const Entry& entry, int64_t replaced_si
                                          : TradingRefusal::insufficient_margin);
 }
 
+TradingResult check_price(const Market& market, Price price) {
+  if (price.value <= 0) return refuse(TradingRefusal::invalid_price);
+  return price.value <= market.max_price ? TradingResult() : refuse(TradingRefusal::overflow);
+}
+
+// `price` is the order's current one.
+[[gnu::noinline]] TradingResult check_peg(const State& state, const PlaceOrder& order, int64_t price) {
+  const Market& market = state.markets[order.market];
+  if (market.is_mark_stale(state.time_ms)) return refuse(TradingRefusal::stale_oracle);
+  if (get_sign(order.side) * (price - order.price.value) > 0) return refuse(TradingRefusal::peg_limit);
+  return check_price(market, Price(price));
+}
+
 TradingResult check_entry(State& state, const Entry& entry, int64_t replaced_size) {
   const Market& market = entry.market;
   const Taker& taker = entry.taker;
   TUVALO_TRY(check_market_open(state, market, is_closing(entry, replaced_size)));
+  if (has_expired(state, entry.request.expiry_time_ms)) return refuse(TradingRefusal::invalid_expiry);
+  if (entry.request.peg_offset) TUVALO_TRY(check_peg(state, entry.request, taker.limit_price));
   if (get_sign(taker.side) * (taker.limit_price - market.band_limit[taker.side]) > 0) {
     return refuse(TradingRefusal::outside_price_band);
   }
@@ -149,7 +169,12 @@ TradingResult check_book_entry(const State& state, Account& account) {
 }
 
 TradingResult check_new_entry(State& state, const Entry& entry) {
-  if (can_rest(entry.time_in_force)) TUVALO_TRY(check_book_entry(state, entry.account));
+  if (can_rest(entry.time_in_force)) {
+    const MakerProtection* protection = find_maker_protection(state, entry.taker.account, entry.market.id);
+    if (protection != nullptr && protection->is_tripped() && !entry.taker.reduce_only)
+      return refuse(TradingRefusal::maker_protection_tripped);
+    TUVALO_TRY(check_book_entry(state, entry.account));
+  }
   return check_entry(state, entry, 0);
 }
 
@@ -166,15 +191,21 @@ std::optional<CancelReason> match_entry(State& state, Entry& entry) {
 
 void cancel_remainder(State& state, const Entry& entry, CancelReason reason) {
   const Taker& taker = entry.taker;
-  state.emit(taker.account, protocol::OrderCancelledEvent{*taker.client_order_id, entry.market.id, reason,
-                                                          Size(taker.remaining_size)});
+  report_cancel(state, taker.account, {*taker.client_order_id, entry.market.id, reason, Size(taker.remaining_size)});
 }
 
 void rest_remainder(State& state, const Entry& entry, int64_t filled_size) {
   const Taker& taker = entry.taker;
+  const PlaceOrder& request = entry.request;
+  const bool is_pegged = request.peg_offset.has_value();
+  const bool has_terms = is_pegged || request.expiry_time_ms != 0;
   add_resting_order(state, entry.account, entry.position,
-                    {*taker.client_order_id, taker.limit_price, taker.remaining_size, filled_size, taker.account,
-                     entry.market.id, taker.side, entry.time_in_force == TimeInForce::post_only, taker.reduce_only});
+                    {*taker.client_order_id, is_pegged ? *request.peg_offset : taker.limit_price, taker.remaining_size,
+                     filled_size, taker.account, entry.market.id, taker.side, taker.reduce_only,
+                     entry.time_in_force == TimeInForce::post_only, is_pegged, has_terms});
+  if (has_terms) [[unlikely]]
+    add_order_terms(state, {taker.account, request.client_order_id},
+                    {is_pegged ? request.price.value : 0, request.expiry_time_ms});
   mark_new_order(state, entry.position.get_order_list(taker.reduce_only).first);
 }
 
@@ -237,7 +268,7 @@ bool execute_plain_trigger(State& state, AccountIndex account, const PlaceOrder&
 
 // If so, the sender cannot have seen a mark at which the order would wait, and its trigger price is a mistake.
 bool was_due_at_every_recent_mark(const Market& market, const PlaceOrder& order) {
-  return is_trigger_due(order, market.get_report()) &&
+  return order.trigger_price.value != 0 && is_trigger_due(order, market.get_report()) &&
          std::ranges::all_of(market.recent_marks, [&](const MarkRange& range) {
            return is_trigger_due(order, get_trigger_direction(order) == Side::buy ? range.low : range.high);
          });
@@ -247,12 +278,10 @@ bool was_due_at_every_recent_mark(const Market& market, const PlaceOrder& order)
   const Market& market = state.markets[order.market];
   Account& owner = state.accounts[account];
   if (order.reduce_only && may_decline_match(order)) return refuse(TradingRefusal::invalid_order_type);
-  if (owner.trigger_count >= max_triggers_per_account || owner.cancelled_trigger_count > max_triggers_per_account) {
-    return refuse(TradingRefusal::too_many_orders);
-  }
-  TUVALO_TRY(check_table_entry(state, owner, owner.trigger_count, state.triggers.size(), shared_triggers));
+  TUVALO_TRY(check_trigger_entries(state, owner, 1));
   const Position& position = owner.positions.find_or_add(order.market);
   TUVALO_TRY(check_market_open(state, market, order.reduce_only && position.get_closable_lots(order.side) > 0));
+  if (has_expired(state, order.expiry_time_ms)) return refuse(TradingRefusal::invalid_expiry);
   if (was_due_at_every_recent_mark(market, order)) return refuse(TradingRefusal::would_trigger_immediately);
   if ((!order.reduce_only || position.size == 0) && get_cross_margins(state, owner).equity <= 0) {
     return refuse(TradingRefusal::insufficient_margin);
@@ -266,7 +295,9 @@ TradingResult place_plain_order(State& state, AccountIndex account, const PlaceO
   Entry entry(state, account, order);
   TUVALO_TRY(check_matching(state, entry));
   TUVALO_TRY(check_new_entry(state, entry));
+  if (order.has_attachments()) TUVALO_TRY(check_attachments(state, account, order, entry.taker.limit_price));
   state.emit(account, protocol::OrderAcceptedEvent{order});
+  if (order.has_attachments()) add_attachments(state, account, order);
   execute_entry(state, entry, 0);
   return {};
 }
@@ -300,14 +331,33 @@ IdStatus get_id_status(const Account& account, ClientOrderId id, bool keeps_hash
   return may_be_forgotten ? IdStatus::uncertain : status;
 }
 
-TradingResult check_price(const Market& market, Price price) {
-  if (price.value <= 0) return refuse(TradingRefusal::invalid_price);
-  return price.value <= market.max_price ? TradingResult() : refuse(TradingRefusal::overflow);
+[[gnu::noinline]] TradingResult check_extension_fields(const Market& market, const PlaceOrder& order) {
+  const bool has_trigger = order.trigger != TriggerType::none;
+  const bool is_limit_order = order.type == OrderType::limit;
+  const bool can_be_entry =
+      !has_trigger && !order.reduce_only && order.client_order_id < protocol::first_attached_order_id;
+  if ((order.peg_offset && (has_trigger || !is_limit_order)) ||
+      (order.expiry_time_ms != 0 && !has_trigger && !(is_limit_order && can_rest(order.time_in_force))) ||
+      (order.has_attachments() && !can_be_entry) ||
+      (order.trailing_bps != 0 && order.trigger != TriggerType::trailing_stop))
+    return refuse(TradingRefusal::invalid_order_type);
+  for (const Price price : {order.take_profit_price, order.stop_loss_price}) {
+    if (price.value != 0) TUVALO_TRY(check_price(market, price));
+  }
+  return {};
+}
+
+TradingResult check_trailing_fields(const Market& market, const PlaceOrder& order) {
+  if (order.type != OrderType::market) return refuse(TradingRefusal::invalid_order_type);
+  if (order.trailing_bps == 0 || order.trailing_bps > max_trailing_bps || order.trailing_bps % trailing_step_bps != 0)
+    return refuse(TradingRefusal::invalid_trailing_bps);
+  return order.trigger_price.value == 0 ? TradingResult() : check_price(market, order.trigger_price);
 }
 
 // Leaves the id unused, so an order that only rests can be removed again without a trace.
 TradingResult enter_order(State& state, AccountIndex account, const PlaceOrder& action, bool keeps_hashed_ids) {
   TUVALO_TRY(check_order_fields(state, action));
+  if (action.is_attached) return refuse(TradingRefusal::invalid_order_type);
   Account& owner = state.accounts[account];
   const OrderKey key{account, action.client_order_id};
   const IdStatus status = get_id_status(owner, action.client_order_id, keeps_hashed_ids);
@@ -340,6 +390,8 @@ TradingResult check_order_fields(const State& state, const PlaceOrder& order) {
   } else if (order.price.value != 0 || order.time_in_force == TimeInForce::post_only) {
     return refuse(TradingRefusal::invalid_order_type);
   }
+  if (order.has_extension()) TUVALO_TRY(check_extension_fields(market, order));
+  if (order.trigger == TriggerType::trailing_stop) return check_trailing_fields(market, order);
   if (order.trigger != TriggerType::none) return check_price(market, order.trigger_price);
   return order.trigger_price.value == 0 ? TradingResult() : refuse(TradingRefusal::invalid_order_type);
 }
@@ -389,13 +441,13 @@ OrderIndex find_open_order(const State& state, const OrderKey& key, MarketId mar
   const OrderIndex index = find_open_order(state, {account, action.client_order_id}, action.market);
   if (index == no_index) return refuse(TradingRefusal::unknown_order);
   const Order old_order = state.books[index];
-  PlaceOrder order = describe_order(old_order);
-  order.price = action.price;
+  PlaceOrder order = describe_order(state, old_order);
+  const Price old_price = std::exchange(order.price, action.price);
   order.size = action.size;
   TUVALO_TRY(check_order_fields(state, order));
 
   const protocol::OrderModifiedEvent event{action.client_order_id, action.market, action.price, action.size};
-  if (action.price.value == old_order.price && action.size.value < old_order.size) {
+  if (action.price == old_price && action.size.value < old_order.size) {
     shrink_resting_order(state, index, old_order.size - action.size.value);
     state.emit(account, event);
     return {};
@@ -415,11 +467,12 @@ TradingResult apply_action(State& state, AccountIndex account, const protocol::A
   if (index == no_index) return refuse(TradingRefusal::unknown_order);
   const Order& order = state.books[index];
   if (action.total_size && action.total_size->value <= 0) return refuse(TradingRefusal::invalid_size);
-  const Price price = action.price.value_or(Price(order.price));
+  const Price old_price = describe_order(state, order).price;
+  const Price price = action.price.value_or(old_price);
   const Size size(action.total_size ? action.total_size->value - order.filled_size : order.size);
   if (size.value <= 0) {
     cancel_resting_order(state, index, CancelReason::total_size_filled);
-  } else if (price.value == order.price && size.value == order.size) {
+  } else if (price == old_price && size.value == order.size) {
     state.emit(account, protocol::OrderModifiedEvent{action.client_order_id, action.market, price, size});
   } else {
     return apply_action(state, account, protocol::ModifyOrder{action.client_order_id, action.market, price, size});
@@ -468,22 +521,55 @@ void fire_trigger(State& state, OrderKey key) {
   if (const TriggerOrder& stored = state.triggers.at(key);
       stored.cancel_reason || has_expired_switch(state, key.account, stored.order.market, stored.is_protective()))
     return cancel_trigger_order(state, key, CancelReason::dead_man_switch);
+  if (has_expired(state, state.triggers.at(key).get_expiry_time_ms()))
+    return cancel_trigger_order(state, key, CancelReason::good_till_date);
   TriggerOrder trigger = remove_trigger_order(state, key);
   PlaceOrder& order = trigger.order;
+  if (order.trigger == TriggerType::trailing_stop && trigger.phase == TriggerPhase::armed) {
+    trigger.sequence = state.trigger_sequence++;
+    return add_trailing_stop(state, key.account, trigger,
+                             -get_sign(order.side) * state.markets[order.market].get_mark());
+  }
   if (closes_whole_position(order)) {
     order.size = Size(state.accounts[key.account].positions.find_or_add(order.market).get_closable_lots(order.side));
   }
-  if (trigger.phase != TriggerPhase::fired)
+  if (trigger.phase != TriggerPhase::fired) {
     state.emit(key.account, protocol::OrderTriggeredEvent{order.client_order_id, order.market});
+    if (order.is_attached) cancel_linked_orders(state, {key.account, trigger.entry_id}, order.market);
+  }
   if (!order.reduce_only && execute_plain_trigger(state, key.account, order)) return;
   order.reduce_only = true;
   execute_protective_order(state, key.account, trigger);
 }
 
-PlaceOrder describe_order(const Order& order) {
-  return {order.client_order_id, order.market,     order.side,
-          Price(order.price),    Size(order.size), order.post_only ? TimeInForce::post_only : TimeInForce::gtc,
-          order.reduce_only};
+void reenter_pegged_order(State& state, OrderIndex index) {
+  const Order old_order = state.books[index];
+  if (has_expired_switch(state, old_order.account, old_order.market))
+    return cancel_resting_order(state, index, CancelReason::dead_man_switch);
+  if (const std::optional<CancelReason> reason = find_violated_term(state, old_order))
+    return cancel_resting_order(state, index, *reason);
+  const PlaceOrder order = describe_order(state, old_order);
+  remove_resting_order(state, index);
+  Entry entry(state, old_order.account, order);
+  const TradingResult result = check_entry(state, entry, 0);
+  if (result) return execute_entry(state, entry, old_order.filled_size);
+  report_cancel(state, old_order.account,
+                {order.client_order_id, order.market, CancelReason::peg_crossed, order.size, result.error()});
+}
+
+PlaceOrder describe_order(const State& state, const Order& order) {
+  PlaceOrder description{
+      order.client_order_id, order.market,     order.side,
+      Price(order.price),    Size(order.size), order.post_only ? TimeInForce::post_only : TimeInForce::gtc,
+      order.reduce_only};
+  if (!order.has_terms) return description;
+  const OrderTerms& terms = state.order_terms.at({order.account, order.client_order_id});
+  description.expiry_time_ms = terms.expiry_time_ms;
+  if (order.is_pegged) {
+    description.peg_offset = static_cast<int32_t>(order.price);
+    description.price = Price(terms.peg_limit);
+  }
+  return description;
 }
 
 }  // namespace tuvalo::exchange

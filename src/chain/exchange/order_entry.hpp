@@ -29,7 +29,10 @@ void expire_blocked_ids(State& state);
 // position is never refused: what it can neither trade nor rest waits in `State::fired_triggers`.
 void fire_trigger(State& state, OrderKey key);
 
+// Takes a pegged order that crosses the book out of it, and enters it like a changed one. A refusal cancels it.
+void reenter_pegged_order(State& state, OrderIndex index);
+
 // The order as its owner would place it now.
-protocol::PlaceOrder describe_order(const Order& order);
+protocol::PlaceOrder describe_order(const State& state, const Order& order);
 
 }  // namespace tuvalo::exchange

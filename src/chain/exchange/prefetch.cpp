@@ -122,7 +122,7 @@ void prefetch_actions(const State& state, std::span<const PendingAction> actions
 
 void SweepPrefetcher::prefetch_next_levels(const Order& best) {
   const OrderBooks& books = state_.books;
-  if (get_sign(best.side) * best.price > last_level_key_) return;
+  if (get_sign(best.side) * books.get_price(best) > last_level_key_) return;
   boost::container::static_vector<OrderIndex, 64> cursors;
   books.visit_levels(best.market, best.side, [&](int64_t price, const OrderBooks::Level& level) {
     prefetch_line(&books[cursors.emplace_back(level.first)]);

@@ -18,8 +18,11 @@ constexpr int steps_per_seed = 1'200;
 
 class Comparison {
  public:
-  Comparison(uint64_t seed, Bug bug)
-      : source_(seed), model_(add_markets(), account_count, bug), has_tight_limits_(seed % 2 == 1) {
+  Comparison(uint64_t seed, Bug bug, bool has_extensions)
+      : source_(seed),
+        model_(add_markets(), account_count, bug),
+        has_tight_limits_(seed % 2 == 1),
+        has_extensions_(has_extensions) {
     for (AccountIndex account = 0; account < account_count; ++account) engine_.add_account();
     engine_.begin_block(height_, time_ms_);
     model_.begin_block(height_, time_ms_);
@@ -80,9 +83,14 @@ class Comparison {
       const AccountIndex sender = source_.draw(0, 499) == 0 ? account_count : account;
       const auto hash = engine_.compute_state_hash();
       engine_.prefetch({{{sender, &action}}});
+      const auto* cancel = std::get_if<CancelOrder>(&action);
+      const bool is_resting_cancel = cancel != nullptr && engine_.is_resting(sender, *cancel);
       const TradingResult result = engine_.apply(sender, action);
+      // Execution moves such a cancel to the front of its block, and rebuilds its event from the size alone.
+      if (is_resting_cancel && engine_.get_events().size() != event_count_ + 1)
+        return make_error("the cancel of a resting order has no single event");
       TUVALO_TRY(compare_results(result, model_.apply(sender, action), coverage));
-      if (!result && !std::holds_alternative<CancelOrder>(action) && hash != engine_.compute_state_hash())
+      if (!result && cancel == nullptr && hash != engine_.compute_state_hash())
         return make_error("a refusal changed the state");
     }
     TUVALO_TRY(compare_events(coverage));
@@ -97,6 +105,7 @@ class Comparison {
       order->size = Size(0);
       order->reduce_only = true;
     }
+    if (has_extensions_) action = source_.extend_action(action, engine_, time_ms_);
     const auto* modify = std::get_if<ModifyOrder>(&action);
     if (modify == nullptr || source_.draw_chance(40)) return action;
     return AmendOrder{modify->client_order_id, modify->market, source_.pick<std::optional<Price>>({{}, modify->price}),
@@ -273,6 +282,7 @@ class Comparison {
   Exchange engine_;
   reference::Model model_;
   bool has_tight_limits_;  // Moves and liquidations then take many blocks.
+  bool has_extensions_;    // Maker protection, and pegged, expiring, attached and trailing orders.
   bool are_marks_updated_ = false;
   std::array<reference::Integer, account_count> settled_;
   std::array<std::map<ClientOrderId, OpenOrderView>, account_count> unchanged_orders_;  // No event has named them.
@@ -284,8 +294,10 @@ class Comparison {
 TEST(Property, EngineAgreesWithModel) {
   std::set<std::string> coverage;
   for (uint64_t seed = 0; seed < get_property_seed_count(150); ++seed) {
-    const Result<> result = Comparison(seed, Bug::none).run(coverage);
-    ASSERT_TRUE(result) << "seed " << seed << ", " << result.error().message;
+    for (const bool has_extensions : {false, true}) {
+      const Result<> result = Comparison(seed, Bug::none, has_extensions).run(coverage);
+      ASSERT_TRUE(result) << "seed " << seed << ", has_extensions " << has_extensions << ", " << result.error().message;
+    }
   }
   // The limits on counts and work are beyond these small states and have tests of their own, as has bad debt.
   coverage.insert({"too_many_orders", "work_limit", "client_order_id_too_old", "cancel match_limit",
@@ -310,7 +322,9 @@ class PlantedBug : public testing::TestWithParam<int> {};
 TEST_P(PlantedBug, IsCaught) {
   std::set<std::string> coverage;
   uint64_t seed = 0;
-  while (seed < 60 && Comparison(seed, static_cast<Bug>(GetParam())).run(coverage)) ++seed;
+  const auto bug = static_cast<Bug>(GetParam());
+  while (seed < 60 && Comparison(seed, bug, /*has_extensions=*/bug >= Bug::protection_caps_no_fill).run(coverage))
+    ++seed;
   EXPECT_LT(seed, 60);
 }
 

@@ -101,11 +101,19 @@ void finish_fill(State& state, Market& market, const TradeParty& party, int64_t 
   const int64_t size = party.outcome.ledger.position.size;
   if (multiply(old_size, size) > 0) return;
   if (old_size != 0) {
+    disarm_attachments(state, party.account, market.id, party.outcome.terms.side);
     cancel_orders(state, party.account, {.market = market.id, .reduce_only_side = party.outcome.terms.side},
                   CancelReason::reduce_only);
     write_off_deficit(state, market, party.account);
   }
   if (size != 0) arm_trigger_orders(state, party.account);
+}
+
+void update_attachments(State& state, const TradeParty& party, int64_t old_size) {
+  if (!party.client_order_id || state.accounts[party.account].trigger_count == 0) return;
+  const FillTerms& terms = party.outcome.terms;
+  const int64_t closed_size = std::clamp<int64_t>(-get_sign(terms.side) * old_size, 0, terms.size);
+  cover_entry_fill(state, {party.account, *party.client_order_id}, terms.size - closed_size, party.remaining_size);
 }
 
 }  // namespace
@@ -118,6 +126,8 @@ void settle_trade(State& state, Market& market, const TradeParty& maker, const T
   const int64_t old_taker_size = settle_fill(state, market, taker);
   finish_fill(state, market, maker, old_maker_size);
   finish_fill(state, market, taker, old_taker_size);
+  update_attachments(state, maker, old_maker_size);
+  update_attachments(state, taker, old_taker_size);
 }
 
 }  // namespace tuvalo::exchange

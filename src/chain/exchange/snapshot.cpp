@@ -4,6 +4,7 @@
 
 #include "exchange/bulk_cancel.hpp"
 #include "exchange/fees.hpp"
+#include "exchange/maker_protection.hpp"
 #include "exchange/migration.hpp"
 #include "exchange/open_orders.hpp"
 #include "exchange/order_entry.hpp"
@@ -74,6 +75,17 @@ void encode_list_orders(Encoder& encoder, const State& state) {
   write_batch();
 }
 
+// The bits of an order's flags. Format 3 has only the first.
+constexpr uint8_t post_only_flag = 1;
+constexpr uint8_t terms_flag = 2;
+
+void encode_order(Encoder& encoder, const State& state, const Order& order) {
+  const auto flags = static_cast<uint8_t>((order.post_only ? post_only_flag : 0) | (order.has_terms ? terms_flag : 0));
+  encoder.write(true, order.client_order_id, order.price, order.size, order.filled_size, order.account, flags,
+                order.reduce_only);
+  if (order.has_terms) encoder.write(state.order_terms.at({order.account, order.client_order_id}));
+}
+
 void encode_book_side(Encoder& encoder, const State& state, MarketId market, Side side, const auto& flush_if_large) {
   constexpr size_t levels_per_batch = 32;
   constexpr size_t max_prefetched_level_length = 128;
@@ -87,7 +99,7 @@ void encode_book_side(Encoder& encoder, const State& state, MarketId market, Sid
                        });
     for (const OrderIndex first_index : first_indexes) {
       for (OrderIndex index = first_index; index != no_index; index = books[index].next_in_level) {
-        if (!is_cancelled(state, books[index])) encoder.write(true, books[index]);
+        if (!is_cancelled(state, books[index])) encode_order(encoder, state, books[index]);
         flush_if_large();
       }
     }
@@ -117,8 +129,13 @@ void encode_deferred_work(Encoder& encoder, const State& state, const auto& flus
     }
   }
   encoder.write(false);
-  for (const auto& [key, trigger] : state.triggers)
+  for (const auto& [key, trigger] : state.triggers) {
+    const protocol::PlaceOrder& order = trigger.order;
     encoder.write(trigger.phase, trigger.filled_size, trigger.cancel_reason);
+    if (order.is_attached) encoder.write(trigger.entry_id);
+    if (trigger.phase == TriggerPhase::trailing)
+      encoder.write(state.trailing_stops[order.market][order.side].get_peak(trigger.sequence));
+  }
 }
 
 void encode_account(Encoder& encoder, const Account& account) {
@@ -162,6 +179,7 @@ class StateDecoder {
       decode_volumes(decoder_, state_);
       decode_transfer_holds(decoder_, state_);
     }
+    if (decoder_.is_valid() && !is_old_format()) decode_maker_protections();
     if (decoder_.is_valid()) check_totals();
     if (decoder_.is_valid() && is_old_format()) complete_migration(state_);
   }
@@ -266,22 +284,38 @@ class StateDecoder {
   }
 
   bool is_order_valid(const Market& market, const Order& order) const {
-    return has_account(order.account) && check_order_fields(state_, describe_order(order)) && order.filled_size >= 0 &&
-           market.get_notional(order.price, order.size) <= max_notional && market.get_mark() > 0 &&
+    return has_account(order.account) && check_order_fields(state_, describe_order(state_, order)) &&
+           order.filled_size >= 0 &&
+           (order.is_pegged || market.get_notional(order.price, order.size) <= max_notional) && market.get_mark() > 0 &&
            state_.books.get_order_count() < 2 * shared_resting_orders &&
            state_.books.find_order({order.account, order.client_order_id}) == no_index &&
-           !state_.books.is_crossing(market.id, order.side, order.price);
+           !state_.books.is_crossing_own_kind(order);
+  }
+
+  Order decode_order(MarketId market, Side side) {
+    Order order{.market = market, .side = side};
+    uint8_t flags = 0;
+    decoder_.read(order.client_order_id, order.price, order.size, order.filled_size, order.account, flags,
+                  order.reduce_only);
+    check(flags <= (post_only_flag | terms_flag), "an order has an unknown flag");
+    order.post_only = (flags & post_only_flag) != 0;
+    order.has_terms = (flags & terms_flag) != 0;
+    if (!order.has_terms) return order;
+    const auto terms = decoder_.read<OrderTerms>();
+    order.is_pegged = terms.peg_limit != 0;
+    check(order.is_pegged ? is_within(order.price, INT32_MIN, INT32_MAX) : terms.expiry_time_ms != 0,
+          "an order's terms are invalid");
+    add_order_terms(state_, {order.account, order.client_order_id}, terms);
+    return order;
   }
 
   void decode_book_side(const Market& market, Side side) {
-    int64_t previous_rank = INT64_MAX;
+    std::pair previous_rank(INT64_MAX, true);
     while (decoder_.read<bool>()) {
-      auto order = decoder_.read<Order>();
-      order.market = market.id;
-      order.side = side;
-      if (!check(is_order_valid(market, order) && get_sign(side) * order.price <= previous_rank, "an order is invalid"))
-        return;
-      previous_rank = get_sign(side) * order.price;
+      const Order order = decode_order(market.id, side);
+      if (!check(is_order_valid(market, order), "an order is invalid")) return;
+      const std::pair rank(get_sign(side) * state_.books.get_price(order), !order.is_pegged);
+      if (!check(rank <= std::exchange(previous_rank, rank), "the orders are not in their order of priority")) return;
       Account& account = state_.accounts[order.account];
       Position& position = account.positions.find_or_add(market.id);
       const bool fits_position = order.reduce_only ? position.get_closable_lots(side) > 0
@@ -360,6 +394,50 @@ class StateDecoder {
     std::vector<OrderKey> keys;
     for (const auto& [key, trigger] : state_.triggers) keys.push_back(key);
     for (const OrderKey& key : keys) decode_trigger_progress(key);
+    if (decoder_.is_valid()) restore_trailing_stops();
+  }
+
+  void restore_trailing_stops() {
+    std::vector<BySide<std::optional<int64_t>>> previous_peaks(state_.markets.size());
+    for (const auto& [sequence, entry] : trailing_peaks_) {
+      const auto& [key, peak] = entry;
+      const protocol::PlaceOrder& order = state_.triggers.at(key).order;
+      const Market& market = state_.markets[order.market];
+      const int64_t sign = -get_sign(order.side);
+      const int64_t highest =
+          std::exchange(previous_peaks[order.market][order.side], peak).value_or(sign > 0 ? market.max_price : -1);
+      if (!check(is_within(peak, sign * market.get_mark(), highest), "a trailing stop's peak is invalid")) return;
+      state_.trailing_stops[order.market][order.side].add(order.trailing_bps, sequence, key, peak);
+    }
+  }
+
+  void decode_maker_protections() {
+    decoder_.read(state_.maker_protections);
+    for (const auto& [key, protection] : state_.maker_protections) {
+      const auto& [account, market] = key;
+      const protocol::SetMakerProtection& setting = protection.setting;
+      const bool is_valid = has_account(account) && has_market(market) && setting.market == market &&
+                            setting.window_ms != 0 && check_protection_fields(setting) &&
+                            is_within(protection.filled_size, 0, max_notional);
+      if (!check(is_valid, "a maker protection is invalid")) return;
+      Account& owner = state_.accounts[account];
+      owner.has_maker_protection = true;
+      const Position* position = owner.positions.find(market);
+      check(!protection.is_tripped() || position == nullptr || position->plain_orders.count == 0,
+            "a tripped maker protection has quotes");
+    }
+  }
+
+  // A cancelled order keeps its phase, whatever happens to its position.
+  static bool is_trigger_phase_valid(const protocol::PlaceOrder& order, TriggerPhase phase, TriggerPhase waiting_phase,
+                                     bool is_cancelled) {
+    const bool may_be_armed = is_cancelled || waiting_phase == TriggerPhase::armed;
+    if (order.is_attached && (!order.reduce_only || order.trigger == protocol::TriggerType::trailing_stop))
+      return false;
+    if (phase == TriggerPhase::fired) return may_be_armed && order.reduce_only && order.size.value > 0;
+    if (phase == TriggerPhase::unfilled) return order.is_attached;
+    if (phase == TriggerPhase::trailing) return may_be_armed && order.trigger == protocol::TriggerType::trailing_stop;
+    return is_cancelled || phase == waiting_phase;
   }
 
   void decode_trigger_progress(const OrderKey& key) {
@@ -369,13 +447,15 @@ class StateDecoder {
     int64_t filled_size = 0;
     if (!is_old_format()) decoder_.read(phase, filled_size);
     const auto cancel_reason = decoder_.read<std::optional<CancelReason>>();
-    const bool may_have_fired = waiting_phase == TriggerPhase::armed && order.reduce_only && order.size.value > 0;
-    const bool is_phase_valid =
-        cancel_reason || (phase == TriggerPhase::fired ? may_have_fired : phase == waiting_phase);
+    const ClientOrderId entry_id = order.is_attached ? decoder_.read<ClientOrderId>() : 0;
+    if (phase == TriggerPhase::trailing)
+      trailing_peaks_[state_.triggers.at(key).sequence] = {key, decoder_.read<int64_t>()};
+    const bool is_phase_valid = is_trigger_phase_valid(order, phase, waiting_phase, cancel_reason.has_value());
     if (!check(is_phase_valid && is_within(filled_size, 0, max_size), "a trigger order's phase is invalid")) return;
     if (phase != TriggerPhase::armed) set_trigger_phase(state_, key, phase);
     TriggerOrder& trigger = state_.triggers.at(key);
     trigger.filled_size = filled_size;
+    trigger.entry_id = entry_id;
     if (cancel_reason) mark_trigger_cancelled(state_, key.account, trigger, *cancel_reason);
   }
 
@@ -451,6 +531,7 @@ class StateDecoder {
   uint16_t format_ = 0;
   std::vector<Wide> net_sizes_;
   boost::unordered_flat_set<uint64_t> trigger_sequences_;
+  absl::btree_map<uint64_t, std::pair<OrderKey, int64_t>> trailing_peaks_;  // By sequence.
 };
 
 }  // namespace
@@ -479,6 +560,7 @@ void encode_state(const State& state, const std::function<void(ByteView)>& on_pa
   encode_deferred_work(encoder, state, flush_if_large);
   encode_volumes(encoder, state);
   encoder.write(state.transfer_holds);
+  encoder.write(state.maker_protections);
   on_part(bytes);
 }
 

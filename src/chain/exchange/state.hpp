@@ -8,6 +8,7 @@
 #include "exchange/account.hpp"
 #include "exchange/market.hpp"
 #include "exchange/rolling_volume.hpp"
+#include "exchange/trailing_stops.hpp"
 
 namespace tuvalo::exchange {
 
@@ -20,8 +21,9 @@ using protocol::TradingRefusal;
 inline tl::unexpected<TradingRefusal> refuse(TradingRefusal refusal) { return tl::unexpected(refusal); }
 
 // A `dormant` order is reduce-only and has no position to close yet, so no mark fires it. A `fired` one is reduce-only
-// too, and tries in each block to trade its remaining size.
-TUVALO_NAMED_ENUM(TriggerPhase, armed, dormant, fired)
+// too, and tries in each block to trade its remaining size. An `unfilled` one is attached to an entry that has not
+// opened the current position. A trailing stop is `armed` until it starts, and then `trailing`.
+TUVALO_NAMED_ENUM(TriggerPhase, armed, dormant, fired, unfilled, trailing)
 
 struct TriggerOrder {
   protocol::PlaceOrder order;
@@ -32,8 +34,45 @@ struct TriggerOrder {
   TriggerPhase phase = TriggerPhase::armed;
   int64_t filled_size = 0;
   std::optional<CancelReason> cancel_reason{};  // Present while a cancelled order awaits removal.
+  ClientOrderId entry_id = 0;                   // If `order.is_attached`.
 
-  bool is_protective() const { return order.reduce_only && phase != TriggerPhase::dormant && !cancel_reason; }
+  bool is_protective() const {
+    return order.reduce_only && phase != TriggerPhase::dormant && phase != TriggerPhase::unfilled && !cancel_reason;
+  }
+  // The remainder of a fired order keeps trying, whatever its expiry.
+  uint64_t get_expiry_time_ms() const { return phase == TriggerPhase::fired ? 0 : order.expiry_time_ms; }
+};
+
+// The terms of a resting order that few orders have, and for which Order has no room.
+struct OrderTerms {
+  int64_t peg_limit = 0;  // Zero unless the order is pegged.
+  uint64_t expiry_time_ms = 0;
+  TUVALO_FIELDS(peg_limit, expiry_time_ms)
+};
+
+// The setting of one account in one market, and the fills of its quotes in the latest window.
+struct MakerProtection {
+  protocol::SetMakerProtection setting;
+  uint64_t window_end_ms = 0;
+  int64_t filled_size = 0;
+  uint16_t fill_count = 0;
+  TUVALO_FIELDS(setting, window_end_ms, filled_size, fill_count)
+
+  bool is_tripped() const {
+    return (setting.max_size.value != 0 && filled_size >= setting.max_size.value) ||
+           (setting.max_fill_count != 0 && fill_count >= setting.max_fill_count);
+  }
+  // The most lots that the next fill may have.
+  int64_t get_allowance(uint64_t time_ms) const {
+    if (is_tripped()) return 0;
+    if (setting.max_size.value == 0) return max_size;
+    return setting.max_size.value - (time_ms < window_end_ms ? filled_size : 0);
+  }
+  void add_fill(uint64_t time_ms, int64_t size) {
+    if (time_ms >= window_end_ms) *this = {setting, time_ms + setting.window_ms};
+    filled_size += size;
+    fill_count += fill_count < UINT16_MAX ? 1 : 0;
+  }
 };
 
 // Resting orders that were cancelled together and await removal.
@@ -102,6 +141,13 @@ struct BlockBudget : CascadeLimits {
   int64_t free_reviews = 0;          // One for each account that a trade or transfer added to the review queue.
   uint32_t skipped_order_count = 0;  // No rule reads it.
 
+  // Crossed pegged orders and trigger orders each get the steps of a whole block.
+  void refill_match_steps() {
+    account_steps = account_steps_per_block;
+    match_steps = order_match_steps_per_block;
+    fill_or_kill_steps = fill_or_kill_steps_per_block;
+    trigger_steps = trigger_steps_per_block;
+  }
   bool can_liquidate() const { return liquidation_steps > 0 && liquidation_work > 0; }
 };
 
@@ -139,7 +185,10 @@ struct State {
   std::vector<Market> markets;
   Pool<Account> accounts;
   OrderBooks books;
+  absl::btree_map<OrderKey, OrderTerms> order_terms;
   absl::btree_map<OrderKey, TriggerOrder> triggers;
+  std::vector<BySide<TrailingStops>> trailing_stops;  // By market and by the orders' side.
+  absl::btree_map<std::pair<AccountIndex, MarketId>, MakerProtection> maker_protections;
   absl::btree_map<DeadManKey, ArmedSwitch> armed_switches;
   std::deque<BlockedId> blocked_id_queue;
   std::deque<AccountIndex> review_queue;  // Accounts whose review levels may be unsafe.
@@ -160,6 +209,7 @@ struct State {
   std::vector<BySide<TriggerIndex>> trigger_indexes;
   absl::btree_map<uint64_t, OrderKey> fired_triggers;  // By sequence.
   absl::btree_set<std::pair<uint64_t, DeadManKey>> dead_man_queue;
+  absl::btree_set<std::pair<uint64_t, OrderKey>> expiry_queue;              // Of resting and trigger orders.
   boost::unordered_flat_map<OrderKey, uint64_t, OrderKeyHash> blocked_ids;  // With the height of the last cancel.
   RankedAccountSet<std::less<>> liquidation_queue;
   boost::unordered_flat_map<AccountIndex, Wide> held_transfer_sums;
@@ -169,6 +219,7 @@ struct State {
   uint32_t block_count = 1;
   BlockBudget budget;
   std::vector<AccountEvent> events;
+  std::vector<std::pair<OrderKey, CancelReason>> ended_entries;  // Those of this block that have unfilled attachments.
   std::vector<bool> new_orders;  // By OrderIndex: whether the order entered the book in this block. It grows on demand.
 
   void invalidate_valuations() { ++valuation_epoch; }
@@ -217,7 +268,9 @@ struct State {
     market.keeps_profit = market.is_mark_frozen(time_ms);
     markets.push_back(std::move(market));
     books.add_market();
+    books.set_peg_reference(markets.back().id, markets.back().get_report());
     trigger_indexes.emplace_back();
+    trailing_stops.emplace_back();
   }
 };
 

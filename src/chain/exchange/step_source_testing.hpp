@@ -108,7 +108,44 @@ class StepSource {
     return TransferIsolatedMargin{market, Money(perturb(amount.value / pick({-20, -2, 5})))};
   }
 
+  // Turns some actions into those that protocol version 4 added.
+  TradingAction extend_action(TradingAction action, const Exchange& exchange, uint64_t time_ms) {
+    auto* order = std::get_if<PlaceOrder>(&action);
+    if (order == nullptr) return action;
+    if (draw_chance(4)) {
+      return SetMakerProtection{order->market, pick<uint32_t>({0, 50, 1'000, 1'000, UINT32_MAX}),
+                                draw_chance(30) ? Size(0) : order->size, pick<uint16_t>({0, 0, 1, 3})};
+    }
+    extend_order(*order, exchange.get_market_status(order->market).oracle_price.value, time_ms);
+    return action;
+  }
+
  private:
+  void extend_order(PlaceOrder& order, int64_t mark, uint64_t time_ms) {
+    const bool has_trigger = order.trigger != TriggerType::none;
+    const int64_t sign = order.side == Side::buy ? 1 : -1;
+    const auto draw_distance = [&] { return (1 + mark / 100) * pick({-1, 1, 1, 2, 4, 11, 40}); };
+    if (draw_chance(has_trigger || order.type == OrderType::market ? 1 : 25)) {
+      const int64_t offset = std::clamp<int64_t>(order.price.value, 0, INT32_MAX) - mark;
+      order.peg_offset = static_cast<int32_t>(perturb(offset));
+      order.price = Price(mark + offset + sign * draw_distance());
+    }
+    if (draw_chance(8)) order.expiry_time_ms = time_ms + pick<uint64_t>({0, 1, 100, 2'000, 20'000});
+    if (draw_chance(has_trigger || order.reduce_only ? 1 : 15)) {
+      if (draw_chance(80)) order.take_profit_price = Price(perturb(mark + sign * draw_distance()));
+      if (draw_chance(80)) order.stop_loss_price = Price(perturb(mark - sign * draw_distance()));
+    }
+    if (has_trigger && draw_chance(30)) {
+      order.trigger = TriggerType::trailing_stop;
+      order.trailing_bps = pick<uint16_t>({10, 100, 100, 300, 300, 1'000, 1'000, 0, 15, 1'010});
+      if (draw_chance(50)) order.trigger_price = Price(0);
+      if (draw_chance(90)) std::tie(order.type, order.price) = std::pair(OrderType::market, Price(0));
+    }
+    if (draw(0, 299) == 0) order.is_attached = true;
+    if (draw(0, 299) == 0) order.trailing_bps = 100;
+    if (draw(0, 99) == 0) order.client_order_id = get_attached_order_id(last_id_ + draw(-5, 5), TriggerType::stop);
+  }
+
   PlaceOrder draw_order(const Exchange& exchange, MarketId market) {
     const int64_t mark = exchange.get_market_status(market).oracle_price.value;
     const auto draw_price = [&] {

@@ -1,5 +1,6 @@
 #include "exchange/triggers.hpp"
 
+#include "exchange/bulk_cancel.hpp"
 #include "exchange/margin.hpp"
 #include "exchange/open_orders.hpp"
 #include "exchange/order_entry.hpp"
@@ -7,19 +8,23 @@
 namespace tuvalo::exchange {
 namespace {
 
-bool can_fire(const State& state, const Market& market) {
-  return market.is_active(state.time_ms) && !market.is_matching_suspended(state.time_ms);
-}
-
 // Returns the number of orders fired, at most `max_count`.
 int64_t fire_market_triggers(State& state, const Market& market, int64_t max_count) {
-  if (!can_fire(state, market)) return 0;
+  if (!market.can_fire(state.time_ms)) return 0;
   int64_t count = 0;
   for (const Side direction : both_sides) {
     const TriggerIndex& index = state.trigger_indexes[market.id][direction];
     for (; !index.empty() && index.begin()->first.first <= get_sign(direction) * market.get_mark(); ++count) {
       if (count == max_count || state.budget.trigger_steps <= 0) return count;
       fire_trigger(state, index.begin()->second);
+    }
+  }
+  for (const Side side : both_sides) {
+    const TrailingStops& stops = state.trailing_stops[market.id][side];
+    for (uint16_t rate_bps = 0; count < max_count && state.budget.trigger_steps > 0; ++count) {
+      const std::optional<OrderKey> key = stops.find_due_order(-get_sign(side) * market.get_mark(), rate_bps);
+      if (!key) break;
+      fire_trigger(state, *key);
     }
   }
   return count;
@@ -35,7 +40,7 @@ void retry_fired_triggers(State& state) {
        ++count) {
     const OrderKey key = queue.begin()->second;
     const TriggerOrder& trigger = state.triggers.at(key);
-    if (trigger.cancel_reason || can_fire(state, state.markets[trigger.order.market])) {
+    if (trigger.cancel_reason || state.markets[trigger.order.market].can_fire(state.time_ms)) {
       fire_trigger(state, key);
     } else {
       queue_fired_trigger(state, key.account, remove_trigger_order(state, key));
@@ -51,16 +56,35 @@ bool must_wait(const State& state, Account& account, const protocol::PlaceOrder&
          !get_group_margins(state, account, *position).is_under_water();
 }
 
+// The best bid or the best ask, whichever is pegged, if they cross. Two pegged or two fixed orders never do.
+OrderIndex find_crossed_peg(State& state, MarketId market) {
+  if (!state.books.is_crossed(market)) return no_index;
+  const OrderIndex bid = find_open_match(state, market, Side::buy, get_widest_limit(Side::buy));
+  if (bid == no_index) return no_index;
+  const OrderIndex ask = find_open_match(state, market, Side::sell, state.books.get_price(state.books[bid]));
+  return ask != no_index && state.books[bid].is_pegged ? bid : ask;
+}
+
 }  // namespace
+
+void match_crossed_pegs(State& state) {
+  state.budget.refill_match_steps();
+  int64_t orders_left = crossed_pegs_per_block;
+  for (size_t turn = 0; turn < state.markets.size(); ++turn) {
+    const Market& market = state.markets[(state.height + turn) % state.markets.size()];
+    for (; orders_left > 0 && state.budget.trigger_steps > 0; --orders_left) {
+      const OrderIndex index = find_crossed_peg(state, market.id);
+      if (index == no_index || !market.can_fire(state.time_ms)) break;
+      reenter_pegged_order(state, index);
+    }
+  }
+}
 
 void fire_triggers(State& state) {
   if (state.triggers.empty()) return;
   // Firing stops before the shared steps are closed, so an order waits for the next block instead of being cut off.
   static_assert(trigger_steps_per_block <= shared_step_threshold);
-  state.budget.account_steps = account_steps_per_block;
-  state.budget.match_steps = order_match_steps_per_block;
-  state.budget.fill_or_kill_steps = fill_or_kill_steps_per_block;
-  state.budget.trigger_steps = trigger_steps_per_block;
+  state.budget.refill_match_steps();
   retry_fired_triggers(state);
   int64_t triggers_left = triggers_per_block;
   for (size_t turn = state.height, idle_turns = 0; triggers_left > 0 && idle_turns < state.markets.size(); ++turn) {
@@ -75,8 +99,9 @@ int64_t fire_account_triggers(State& state, AccountIndex account) {
   std::vector<OrderKey> keys;
   visit_trigger_orders(state, account, [&](const TriggerOrder& trigger) {
     const Market& market = state.markets[trigger.order.market];
-    const bool is_due = trigger.phase == TriggerPhase::fired ||
-                        (trigger.phase == TriggerPhase::armed && is_trigger_due(trigger.order, market.get_mark()));
+    const bool is_watching = trigger.phase == TriggerPhase::armed || trigger.phase == TriggerPhase::trailing;
+    const bool is_due =
+        trigger.phase == TriggerPhase::fired || (is_watching && is_trigger_due(state, trigger, market.get_mark()));
     if (!trigger.cancel_reason && market.is_active(state.time_ms) && is_due)
       keys.push_back({account, trigger.order.client_order_id});
   });
@@ -86,9 +111,10 @@ int64_t fire_account_triggers(State& state, AccountIndex account) {
   const int64_t match_steps = std::exchange(budget.match_steps, order_match_steps_per_block);
   const int64_t trigger_steps = budget.trigger_steps;
   for (const OrderKey& key : keys) {
-    // An earlier order may have closed the position, which cancels the reduce-only ones.
+    // An earlier order may have closed the position, which cancels or disarms the reduce-only ones.
     const auto entry = state.triggers.find(key);
-    if (entry != state.triggers.end() && !must_wait(state, state.accounts[account], entry->second.order))
+    if (entry != state.triggers.end() && entry->second.phase != TriggerPhase::unfilled &&
+        !must_wait(state, state.accounts[account], entry->second.order))
       fire_trigger(state, key);
   }
   budget.match_steps = match_steps;

@@ -1,9 +1,12 @@
-// Decides which due stop and take-profit orders fire in a block, and in which order.
+// Decides which orders the marks send to the book at the end of a block, and in which order.
 #pragma once
 
 #include "exchange/state.hpp"
 
 namespace tuvalo::exchange {
+
+// Enters again, within the block's work, the pegged orders that a report has moved across a fixed order.
+void match_crossed_pegs(State& state);
 
 // Fires due orders within the block's work. The markets take turns.
 void fire_triggers(State& state);

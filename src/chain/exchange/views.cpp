@@ -87,8 +87,8 @@ Wide compute_equity(const State& state, const Account& account) {
   return equity;
 }
 
-protocol::OpenOrderView describe_resting_order(const Order& order) {
-  return {describe_order(order), Size(order.filled_size)};
+protocol::OpenOrderView describe_resting_order(const State& state, const Order& order) {
+  return {describe_order(state, order), Size(order.filled_size)};
 }
 
 protocol::OpenOrderView describe_trigger_order(const TriggerOrder& trigger) {
@@ -96,6 +96,7 @@ protocol::OpenOrderView describe_trigger_order(const TriggerOrder& trigger) {
   if (trigger.phase == TriggerPhase::fired) {
     order.trigger = protocol::TriggerType::none;
     order.trigger_price = Price(0);
+    order.trailing_bps = 0;
   }
   return {order, Size(trigger.filled_size)};
 }
@@ -140,7 +141,7 @@ std::vector<protocol::OpenOrderView> list_open_orders(const State& state, Accoun
   for (const Position& position : state.accounts[account].positions) {
     for (const bool reduce_only : {false, true}) {
       state.books.visit_list(position.get_order_list(reduce_only), [&](OrderIndex /*index*/, const Order& order) {
-        orders.push_back(describe_resting_order(order));
+        orders.push_back(describe_resting_order(state, order));
       });
     }
   }
@@ -158,7 +159,7 @@ std::vector<protocol::OpenOrderView> find_open_orders(const State& state, Accoun
   for (const ClientOrderId id : ids) {
     const OrderIndex index = state.books.find_order({account, id});
     if (index != no_index && !is_cancelled(state, state.books[index])) {
-      orders.push_back(describe_resting_order(state.books[index]));
+      orders.push_back(describe_resting_order(state, state.books[index]));
     } else if (const auto trigger = has_triggers ? state.triggers.find({account, id}) : state.triggers.end();
                trigger != state.triggers.end() && !trigger->second.cancel_reason) {
       orders.push_back(describe_trigger_order(trigger->second));

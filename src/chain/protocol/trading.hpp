@@ -118,8 +118,9 @@ TUVALO_NAMED_ENUM(Side, buy, sell)
 TUVALO_NAMED_ENUM(TimeInForce, gtc, ioc, fok, post_only)
 TUVALO_NAMED_ENUM(OrderType, limit, market)
 // A stop fires when the mark moves to its trigger price in the order's direction (up for a buy), a take-profit when
-// the mark moves there in the other direction.
-TUVALO_NAMED_ENUM(TriggerType, none, stop, take_profit)
+// the mark moves there in the other direction. A trailing stop starts where a take-profit would fire, and fires when
+// the mark has retreated by `trailing_bps` from its best value since.
+TUVALO_NAMED_ENUM(TriggerType, none, stop, take_profit, trailing_stop)
 TUVALO_NAMED_ENUM(MarginMode, cross, isolated)
 TUVALO_NAMED_ENUM(FillType, maker, taker, liquidation, auto_deleverage, settlement)
 // Set by the validators. A paused market takes only cancels and size reductions, and a delisted one only orders that
@@ -134,12 +135,13 @@ TUVALO_NAMED_ENUM(TradingRefusal, unknown_account, unknown_market, unknown_order
                   would_trigger_immediately, too_many_orders, position_or_orders_open, no_isolated_position,
                   withdrawals_gated, market_paused, market_delisted, market_settled, insufficient_collateral,
                   dead_man_switch_fired, work_limit, client_order_id_too_old, liquidation_pending, transfer_on_hold,
-                  unknown_recipient)
+                  unknown_recipient, maker_protection_tripped, peg_limit, invalid_expiry, invalid_trailing_bps)
 
 // Why an accepted order ended before it was filled.
 TUVALO_NAMED_ENUM(CancelReason, requested, cancel_all, dead_man_switch, immediate_or_cancel, self_trade, reduce_only,
                   insufficient_margin, liquidation, match_limit, trigger_refused, total_size_filled, market_settled,
-                  insufficient_collateral, stale_oracle, open_interest_cap)
+                  insufficient_collateral, stale_oracle, open_interest_cap, maker_protection, peg_limit, peg_crossed,
+                  good_till_date, linked_order)
 
 constexpr Side get_opposite(Side side) { return side == Side::buy ? Side::sell : Side::buy; }
 
@@ -156,11 +158,57 @@ struct PlaceOrder {
   OrderType type = OrderType::limit;
   uint16_t max_slippage_bps = 500;  // For a market order: the limit's distance from the mark, within the price band.
   TriggerType trigger = TriggerType::none;
-  Price trigger_price{};
+  Price trigger_price{};  // Zero in a trailing stop that starts at once.
+
+  // The extension, from protocol version 4 on.
+  // If present, the order's price is the oracle's last report plus this many ticks, and `price` is the worst it
+  // accepts.
+  std::optional<int32_t> peg_offset{};
+  uint64_t expiry_time_ms = 0;  // The block time at which a resting or trigger order is cancelled. Zero for never.
+  // Each attaches an order that closes what this one opens, with the id get_attached_order_id(). Zero for none.
+  Price take_profit_price{};
+  Price stop_loss_price{};
+  uint16_t trailing_bps = 0;
+  bool is_attached = false;  // Only the exchange sets it, on the orders that it attaches to an entry.
   TUVALO_FIELDS(client_order_id, market, side, price, size, time_in_force, reduce_only, type, max_slippage_bps, trigger,
-                trigger_price)
+                trigger_price, peg_offset, expiry_time_ms, take_profit_price, stop_loss_price, trailing_bps,
+                is_attached)
   bool operator==(const PlaceOrder&) const = default;
+
+  constexpr bool has_attachments() const { return take_profit_price.value != 0 || stop_loss_price.value != 0; }
+  constexpr bool has_extension() const {
+    return peg_offset || expiry_time_ms != 0 || has_attachments() || trailing_bps != 0 || is_attached;
+  }
+
+  // An extension precedes `trigger`, after a byte that is no TriggerType. So an order without one has the same encoding
+  // in every protocol version.
+  static constexpr uint8_t extension_marker = 0xff;
+  void write_fields(const auto& write) const {
+    write(client_order_id, market, side, price, size, time_in_force, reduce_only, type, max_slippage_bps);
+    if (has_extension())
+      write(extension_marker, peg_offset, expiry_time_ms, take_profit_price, stop_loss_price, trailing_bps,
+            is_attached);
+    write(trigger, trigger_price);
+  }
+  void read_fields(Decoder& decoder, const auto& read) {
+    *this = {};
+    read(client_order_id, market, side, price, size, time_in_force, reduce_only, type, max_slippage_bps);
+    if (!decoder.get_remaining().empty() && decoder.get_remaining().front() == extension_marker) {
+      decoder.read<uint8_t>();
+      read(peg_offset, expiry_time_ms, take_profit_price, stop_loss_price, trailing_bps, is_attached);
+      if (!has_extension()) decoder.fail("an order's extension is empty");
+    }
+    read(trigger, trigger_price);
+  }
 };
+
+// An entry with attachments needs an id below this one.
+inline constexpr ClientOrderId first_attached_order_id = ClientOrderId{1} << 63;
+
+// `trigger` is `take_profit` or `stop`.
+constexpr ClientOrderId get_attached_order_id(ClientOrderId entry_id, TriggerType trigger) {
+  return first_attached_order_id | entry_id << 1 | (trigger == TriggerType::stop ? 1 : 0);
+}
 
 constexpr bool closes_whole_position(const PlaceOrder& order) {
   return order.size.value == 0 && order.reduce_only && order.trigger != TriggerType::none;
@@ -168,7 +216,8 @@ constexpr bool closes_whole_position(const PlaceOrder& order) {
 
 // Whether placing the order can do nothing but add it to a book.
 constexpr bool is_passive(const PlaceOrder& order) {
-  return order.time_in_force == TimeInForce::post_only && order.trigger == TriggerType::none;
+  return order.time_in_force == TimeInForce::post_only && order.trigger == TriggerType::none &&
+         !order.has_attachments();
 }
 
 struct CancelOrder {
@@ -244,14 +293,31 @@ struct TransferIsolatedMargin {
   bool operator==(const TransferIsolatedMargin&) const = default;
 };
 
+// Limits what takers can fill of the account's quotes, which are its resting orders in `market` that are not
+// reduce-only. A window starts at a fill. When its fills reach a limit, the quotes are cancelled, and new ones are
+// refused until this action is sent again.
+struct SetMakerProtection {
+  MarketId market = 0;
+  uint32_t window_ms = 0;       // Zero, with no limit, removes the protection.
+  Size max_size{};              // Zero for no limit.
+  uint16_t max_fill_count = 0;  // Zero for no limit.
+  TUVALO_FIELDS(market, window_ms, max_size, max_fill_count)
+  bool operator==(const SetMakerProtection&) const = default;
+
+  bool has_limit() const { return max_size.value != 0 || max_fill_count != 0; }
+};
+
 using TradingAction = std::variant<PlaceOrder, CancelOrder, ModifyOrder, CancelAll, SetDeadManSwitch, SetLeverage,
-                                   SetMarginMode, TransferIsolatedMargin, AmendOrder>;
-inline constexpr size_t max_trading_action_bytes = 42;
+                                   SetMarginMode, TransferIsolatedMargin, AmendOrder, SetMakerProtection>;
 
 // In a block of an earlier version than this, `action` is malformed.
 constexpr ProtocolVersion get_first_version(const TradingAction& action) {
   if (const auto* setting = std::get_if<SetDeadManSwitch>(&action); setting && setting->scope == DeadManScope::all)
     return 4;
+  if (const auto* order = std::get_if<PlaceOrder>(&action);
+      order && (order->has_extension() || order->trigger == TriggerType::trailing_stop))
+    return 4;
+  if (std::holds_alternative<SetMakerProtection>(action)) return 4;
   return std::holds_alternative<AmendOrder>(action) ? 2 : first_protocol_version;
 }
 
@@ -277,7 +343,7 @@ struct OrderCancelledEvent {
   MarketId market = 0;
   CancelReason reason = CancelReason::requested;
   Size remaining_size;
-  std::optional<TradingRefusal> refusal{};  // Present when `reason` is `trigger_refused`.
+  std::optional<TradingRefusal> refusal{};  // Present when `reason` is `trigger_refused` or `peg_crossed`.
   TUVALO_FIELDS(client_order_id, market, reason, remaining_size, refusal)
   bool operator==(const OrderCancelledEvent&) const = default;
 };
@@ -362,9 +428,21 @@ struct TransferEvent {
   bool operator==(const TransferEvent&) const = default;
 };
 
+TUVALO_NAMED_ENUM(ProtectionStatus, active, tripped, removed)
+
+// The result of SetMakerProtection, or the fills of a window have reached its limit. Cancels follow in that case.
+struct MakerProtectionEvent {
+  MarketId market = 0;
+  ProtectionStatus status = ProtectionStatus::active;
+  Size filled_size{};  // With `fill_count`, of the window that tripped.
+  uint16_t fill_count = 0;
+  TUVALO_FIELDS(market, status, filled_size, fill_count)
+  bool operator==(const MakerProtectionEvent&) const = default;
+};
+
 using TradingEvent = std::variant<OrderAcceptedEvent, OrderModifiedEvent, OrderCancelledEvent, OrderTriggeredEvent,
                                   FillEvent, LiquidationEvent, FundingEvent, DepositEvent, WithdrawalEvent,
-                                  WriteOffEvent, MarginSettingsEvent, TransferEvent>;
+                                  WriteOffEvent, MarginSettingsEvent, TransferEvent, MakerProtectionEvent>;
 
 // Returns the change of balance for an event that settles (every fill does, even for zero), and nothing for the others.
 inline std::optional<Money> get_cash_change(const TradingEvent& event) {

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "util/compact_codec.hpp"
+
 namespace tuvalo::protocol {
 namespace {
 
@@ -27,6 +29,32 @@ TEST(SwitchEncoding, HasNoByteForTheDefaultScope) {
     for (const SetDeadManSwitch& action : {sparing, total})
       EXPECT_EQ(decode<SetDeadManSwitch>(encode(action)).value(), action);
     EXPECT_FALSE(decode<SetDeadManSwitch>(encode(uint8_t{2}, total)));
+  }
+}
+
+TEST(OrderEncoding, HasOneFormWithAndWithoutAnExtension) {
+  const PlaceOrder plain{1, 2, Side::sell, Price(3), Size(4)};
+  const auto head = std::tuple(uint64_t{1}, uint16_t{2}, Side::sell, Price(3), Size(4), TimeInForce::gtc, false,
+                               OrderType::limit, uint16_t{500});
+  const auto tail = std::tuple(TriggerType::none, Price(0));
+  const FixedBytes<27> unset_fields{};
+  EXPECT_EQ(encode(plain), encode(head, tail));
+  EXPECT_FALSE(decode<PlaceOrder>(encode(head, uint8_t{0xff}, false, unset_fields, tail)));
+
+  PlaceOrder pegged = plain;
+  pegged.peg_offset = -5;
+  EXPECT_EQ(encode(pegged), encode(head, uint8_t{0xff}, true, int32_t{-5}, unset_fields, tail));
+  EXPECT_EQ(decode<PlaceOrder>(encode(pegged)).value(), pegged);
+  EXPECT_EQ(get_first_version(pegged), 4);
+
+  Bytes bytes;
+  Encoder encoder(bytes);
+  CompactEncoder(encoder).write(pegged, plain);
+  Decoder decoder(bytes);
+  PlaceOrder decoded;
+  for (const PlaceOrder& expected : {pegged, plain}) {
+    CompactDecoder(decoder).read(decoded);
+    EXPECT_EQ(decoded, expected);
   }
 }
 

@@ -9,7 +9,9 @@ namespace {
 
 OrderQueue::key_type get_priority(const OpenOrder& open) {
   const PlaceOrder& order = open.order;
-  if (open.is_dormant || open.has_fired) return {INT64_MAX, open.sequence};
+  if (open.is_dormant || open.has_fired || open.is_unfilled || open.is_trailing) return {INT64_MAX, open.sequence};
+  if (is_trigger(order) && order.trigger_price.value == 0) return {INT64_MIN, open.sequence};
+  if (order.peg_offset) return {-to_sign(order.side) * int64_t{*order.peg_offset}, open.sequence};
   return {
       is_trigger(order) ? get_direction(order) * order.trigger_price.value : -to_sign(order.side) * order.price.value,
       open.sequence};
@@ -28,8 +30,40 @@ const OpenOrder* Model::find_order(AccountIndex account, ClientOrderId id) const
   return nullptr;
 }
 
+// Whether an attached order's id, which never counts as used, belongs to an order that is open or awaits its cancel
+// event.
+bool Model::is_id_taken(AccountIndex account, ClientOrderId id) const {
+  if (id < first_attached_order_id) return false;
+  const auto deferred = deferred_cancels_.find(account);
+  return find_order(account, id) != nullptr ||
+         (deferred != deferred_cancels_.end() &&
+          (deferred->second.triggers.contains(id) ||
+           std::ranges::count(deferred->second.resting_orders, id, &OrderCancelledEvent::client_order_id) > 0));
+}
+
+// Of a limit order.
+int64_t Model::get_price(const PlaceOrder& order) const {
+  return order.peg_offset ? listings_[order.market].report + *order.peg_offset : order.price.value;
+}
+
+// Calls `visit` for the resting orders of one side, best first, while it returns true. Fixed orders win a tie.
+void Model::visit_book(MarketId market, int sign, absl::FunctionRef<bool(const OpenOrder&)> visit) const {
+  const Listing& listing = listings_[market];
+  const OrderQueue& fixed_orders = listing.books[sign];
+  const OrderQueue& pegged_orders = listing.pegged_books[sign];
+  const int64_t shift = sign * listing.report + (bug_ == Bug::pegged_order_first ? 1 : 0);
+  for (auto fixed = fixed_orders.begin(), pegged = pegged_orders.begin();
+       fixed != fixed_orders.end() || pegged != pegged_orders.end();) {
+    const bool is_pegged_next = fixed == fixed_orders.end() ||
+                                (pegged != pegged_orders.end() && pegged->first.first - shift < fixed->first.first);
+    const auto [account, id] = (is_pegged_next ? pegged++ : fixed++)->second;
+    if (!visit(*find_order(account, id))) return;
+  }
+}
+
 OrderQueue& Model::get_queue(const PlaceOrder& order) {
   Listing& listing = listings_[order.market];
+  if (order.peg_offset) return listing.pegged_books[to_sign(order.side)];
   return is_trigger(order) ? listing.triggers[get_direction(order)] : listing.books[to_sign(order.side)];
 }
 
@@ -54,12 +88,18 @@ void Model::store_order(const OpenOrder& open) {
   (is_trigger(order) ? trader.triggers : trader.resting_orders).emplace(order.client_order_id, open);
   get_queue(order).emplace(get_priority(open), key);
   if (open.has_fired) fired_triggers_.emplace(open.sequence, key);
+  if (order.expiry_time_ms != 0 && !open.has_fired)
+    expiries_.emplace(order.expiry_time_ms, open.owner, order.client_order_id);
   add_open_lots(open.owner, order, order.size.value);
 }
 
 void Model::dequeue_order(const OpenOrder& open) {
   get_queue(open.order).erase(get_priority(open));
   if (open.has_fired) fired_triggers_.erase(open.sequence);
+  const PlaceOrder& order = open.order;
+  if (open.is_trailing)
+    listings_[order.market].trailing_stops[to_sign(order.side)].erase({order.trailing_bps, open.sequence});
+  if (order.expiry_time_ms != 0) expiries_.erase({order.expiry_time_ms, open.owner, order.client_order_id});
 }
 
 // Lowers a resting order's remaining size by `lots`, of which `filled_lots` have traded.
@@ -79,8 +119,13 @@ OpenOrder Model::erase_order(AccountIndex account, ClientOrderId id) {
   return open;
 }
 
+void Model::report_cancel(AccountIndex account, const OrderCancelledEvent& event) {
+  events.push_back({account, event});
+  ended_orders_.emplace_back(account, event.client_order_id, event.reason);
+}
+
 void Model::cancel_order(AccountIndex account, ClientOrderId id, CancelReason reason) {
-  events.push_back({account, make_cancel_event(erase_order(account, id).order, reason)});
+  report_cancel(account, make_cancel_event(erase_order(account, id).order, reason));
 }
 
 // A bulk cancel: resting orders, then trigger orders, each by id. Returns its work.
@@ -111,6 +156,7 @@ int64_t Model::defer_cancels(AccountIndex account, CancelReason reason, std::vec
     const ClientOrderId id = open.order.client_order_id;
     if (is_trigger(open.order)) {
       traders_[account].triggers.erase(id);
+      expiries_.erase({open.order.expiry_time_ms, account, id});
       deferred.triggers.emplace(id, std::pair(open, reason));
       ++trigger_count;
     } else {
@@ -139,12 +185,24 @@ void Model::finish_deferred_cancels() {
     auto& [account, deferred] = *entry;
     int64_t count = 0;
     for (; count < 16 && !deferred.resting_orders.empty(); ++count, deferred.resting_orders.pop_front())
-      events.push_back({account, deferred.resting_orders.front()});
+      report_cancel(account, deferred.resting_orders.front());
     for (; count < 16 && !deferred.triggers.empty(); ++count)
       finish_trigger_cancel(account, deferred.triggers.begin()->first);
     budget -= count;
     if (count > 0) next_deferred_account_ = account + 1;
     if (count < 16) deferred_cancels_.erase(entry);
+  }
+}
+
+bool Model::has_expired(const PlaceOrder& order) const {
+  return order.expiry_time_ms > 0 && time_ms_ >= order.expiry_time_ms;
+}
+
+void Model::cancel_expired_orders() {
+  for (int count = 0; count < 8'192 && !expiries_.empty(); ++count) {
+    const auto [time_ms, account, id] = *expiries_.begin();
+    if (time_ms > time_ms_) return;
+    cancel_order(account, id, CancelReason::good_till_date);
   }
 }
 

@@ -74,6 +74,7 @@ void Model::reset_idle_settings(AccountIndex account) {
 void Model::trim_unbacked_state() {
   for (AccountIndex account = height_ % 1'024; account < traders_.size(); account += 1'024) {
     reset_idle_settings(account);
+    trim_protections(account);
     if (get_collateral(account) < 1'000'000 && get_valuation(account).position_count == 0)
       cancel_orders_above(account, 0);
   }

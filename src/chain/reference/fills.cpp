@@ -104,11 +104,17 @@ void Model::execute_trade(const Leg& maker, const Leg& taker, MarketId market, i
     if (old_sign != 0 && get_sign(leg) != old_sign) finish_position(leg.account, market, leg.sign);
     if (get_sign(leg) != old_sign) arm_triggers(leg.account, market);
   }
+  for (const Leg& leg : {maker, taker}) {
+    const Integer held_size = leg.sign * get_holding(leg.account, market).size;
+    if (leg.id) cover_fill(leg, static_cast<int64_t>(std::clamp<Integer>(held_size, 0, size)));
+  }
 }
 
 void Model::finish_position(AccountIndex account, MarketId market, int closing_sign) {
+  disarm_attachments(account, market, closing_sign);
   cancel_where(account, CancelReason::reduce_only, [&](const PlaceOrder& order) {
-    return order.market == market && order.reduce_only && to_sign(order.side) == closing_sign;
+    return order.market == market && order.reduce_only && to_sign(order.side) == closing_sign &&
+           !find_order(account, order.client_order_id)->is_unfilled;
   });
   traders_[account].groups_in_liquidation.erase(market);
   erase_level(account, market);

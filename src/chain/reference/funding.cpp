@@ -47,16 +47,16 @@ Integer Model::get_impact_excess(MarketId market, int sign, Integer lots, int64_
   Trial trial(*this, market);
   Integer excess;
   std::set<AccountIndex> owners;
-  for (const auto& [priority, key] : listings_[market].books[sign]) {
-    const int64_t signed_price = -priority.first;
-    const bool cannot_gain = excess <= 0 && signed_price <= sign * listings_[market].mark;
-    if (lots == 0 || signed_price < sign * get_band_limit(market, -sign) || cannot_gain) break;
-    if (std::abs(priority.second) > std::abs(last_old_sequence_)) continue;
-    if (orders_left == 0) break;
-    --orders_left;
-    const OpenOrder& resting = *find_order(key.first, key.second);
+  visit_book(market, sign, [&](const OpenOrder& resting) {
     const PlaceOrder& order = resting.order;
-    auto size = static_cast<int64_t>(std::min<Integer>(lots, order.size.value));
+    const int64_t signed_price = sign * get_price(order);
+    const bool cannot_gain = excess <= 0 && signed_price <= sign * listings_[market].mark;
+    if (lots == 0 || signed_price < sign * get_band_limit(market, -sign) || cannot_gain) return false;
+    if (std::abs(resting.sequence) > std::abs(last_old_sequence_)) return true;
+    if (orders_left == 0) return false;
+    --orders_left;
+    if (is_protection_tripped(resting.owner, order)) return true;
+    auto size = cap_quote_fill(resting, static_cast<int64_t>(std::min<Integer>(lots, order.size.value)));
     if (order.reduce_only)
       size = static_cast<int64_t>(std::clamp<Integer>(-sign * get_holding(resting.owner, market).size, 0, size));
     const Leg leg = make_maker_leg(resting, size);
@@ -64,15 +64,16 @@ Integer Model::get_impact_excess(MarketId market, int sign, Integer lots, int64_
     Trader& owner = traders_[resting.owner];
     if (owners.insert(resting.owner).second && owner.free_margin_block == block_count_)
       owner.cash -= std::max<Integer>(get_free_margin(resting.owner) - owner.lowest_free_margin, 0);
-    const bool can_fill = size > 0 && owner.margin_change_block != block_count_ &&
-                          !has_switch_expired(resting.owner, order) &&
-                          would_allow_fill(leg, order, order.price.value, size);
+    const bool can_fill = size > 0 && owner.margin_change_block != block_count_ && !find_lapse(resting) &&
+                          would_allow_fill(leg, order, get_price(order), size);
     add_open_lots(resting.owner, order, can_fill ? -size : -order.size.value);
-    if (!can_fill) continue;
-    apply_fill(leg, market, order.price.value, size);
-    excess += Integer(size) * sign * (order.price.value - listings_[market].mark);
+    if (!can_fill) return true;
+    apply_fill(leg, market, get_price(order), size);
+    simulate_quote_fill(resting, size);
+    excess += Integer(size) * sign * (get_price(order) - listings_[market].mark);
     lots -= size;
-  }
+    return true;
+  });
   return lots > 0 || excess < 0 ? 0 : excess;
 }
 

@@ -61,12 +61,15 @@ const Valuation& Model::get_valuation(AccountIndex account) const {
 }
 
 void Model::Trial::save_account(AccountIndex account) {
-  saved_.emplace_back(account, model_.traders_[account].cash, model_.get_holding(account, market_));
+  const auto& protections = model_.traders_[account].protections;
+  saved_.emplace_back(account, model_.traders_[account].cash, model_.get_holding(account, market_),
+                      protections.contains(market_) ? std::optional(protections.at(market_)) : std::nullopt);
 }
 
 Model::Trial::~Trial() {
   for (; !saved_.empty(); saved_.pop_back()) {
-    auto& [account, cash, holding] = saved_.back();
+    auto& [account, cash, holding, protection] = saved_.back();
+    if (protection) model_.traders_[account].protections[market_] = *protection;
     model_.traders_[account].cash = std::move(cash);
     model_.set_holding(account, market_, std::move(holding));
   }

@@ -39,7 +39,7 @@ bool Model::may_be_too_old(AccountIndex account, ClientOrderId id) const {
 }
 
 Refusal Model::check_id(AccountIndex account, ClientOrderId id) const {
-  if (is_used(traders_[account], id) || find_order(account, id) != nullptr)
+  if (is_used(traders_[account], id) || find_order(account, id) != nullptr || is_id_taken(account, id))
     return TradingRefusal::duplicate_client_order_id;
   if (traders_[account].blocked_at_height.contains(id)) return TradingRefusal::cancelled_before_arrival;
   return std::nullopt;
@@ -64,7 +64,7 @@ void Model::use_id(AccountIndex account, ClientOrderId id) {
 // A cancel that precedes its order blocks the order's id.
 void Model::block_unused_id(AccountIndex account, ClientOrderId id) {
   auto& heights = traders_[account].blocked_at_height;
-  if (is_used(traders_[account], id) || bug_ == Bug::no_id_blocking ||
+  if (is_used(traders_[account], id) || is_id_taken(account, id) || bug_ == Bug::no_id_blocking ||
       (heights.size() >= 65'536 && !heights.contains(id)))
     return;
   heights[id] = height_;

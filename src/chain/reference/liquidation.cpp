@@ -69,7 +69,7 @@ void Model::liquidate(AccountIndex account, Group group, Turn turn) {
       std::ssize(markets) + cancel_where(account, CancelReason::liquidation, [&](const PlaceOrder& order) {
         const Holding& holding = get_holding(account, order.market);
         const bool is_spared = holding.is_isolated && holding.size.sign() == -to_sign(order.side) &&
-                               is_due(order, listings_[order.market].report);
+                               is_due(*find_order(account, order.client_order_id), listings_[order.market].report);
         return !is_protective(account, order) && (group ? group == order.market : !is_spared);
       });
   std::ranges::stable_sort(markets, std::greater(),

@@ -130,7 +130,13 @@ void Model::update_market(MarketId market, const MarketParameters& parameters) {
 // Cancels one order or trades one pair. Returns false if neither is left.
 bool Model::run_settlement_step(MarketId market) {
   const Listing& listing = listings_[market];
-  for (const OrderQueue* queue : {&listing.books[1], &listing.books[-1], &listing.triggers[1], &listing.triggers[-1]}) {
+  for (const int taker_sign : {-1, 1}) {
+    const OpenOrder* best = find_best(market, taker_sign, taker_sign * INT64_MAX);
+    if (best == nullptr) continue;
+    cancel_order(best->owner, best->order.client_order_id, CancelReason::market_settled);
+    return true;
+  }
+  for (const OrderQueue* queue : {&listing.triggers[1], &listing.triggers[-1]}) {
     if (queue->empty()) continue;
     const auto [account, id] = queue->begin()->second;
     if (!finish_trigger_cancel(account, id)) cancel_order(account, id, CancelReason::market_settled);

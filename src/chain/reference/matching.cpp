@@ -7,9 +7,12 @@ using namespace protocol;
 
 // The best resting order for a taker of `sign`, or null.
 const OpenOrder* Model::find_best(MarketId market, int sign, int64_t limit) const {
-  const OrderQueue& book = listings_[market].books[-sign];
-  if (book.empty() || book.begin()->first.first > sign * limit) return nullptr;
-  return find_order(book.begin()->second.first, book.begin()->second.second);
+  const OpenOrder* best = nullptr;
+  visit_book(market, -sign, [&](const OpenOrder& resting) {
+    if (sign * get_price(resting.order) <= sign * limit) best = &resting;
+    return false;
+  });
+  return best;
 }
 
 Leg Model::make_maker_leg(const OpenOrder& resting, int64_t size) const {
@@ -18,7 +21,7 @@ Leg Model::make_maker_leg(const OpenOrder& resting, int64_t size) const {
           order.client_order_id,
           FillType::maker,
           to_sign(order.side),
-          get_fee(order.market, order.price.value, size, get_rates(resting.owner, order.market).maker_fee_ppm),
+          get_fee(order.market, get_price(order), size, get_rates(resting.owner, order.market).maker_fee_ppm),
           order.size.value - size};
 }
 
@@ -26,11 +29,11 @@ Leg Model::make_maker_leg(const OpenOrder& resting, int64_t size) const {
 Step Model::plan_step(AccountIndex account, const PlaceOrder& order, const OpenOrder& resting, bool is_liquidation) {
   const MarketId market = order.market;
   const int sign = to_sign(order.side);
-  const int64_t price = resting.order.price.value;
-  Integer lots = std::min(order.size, resting.order.size).value;
+  const int64_t price = get_price(resting.order);
+  Integer lots = cap_quote_fill(resting, std::min(order.size, resting.order.size).value);
   if (order.reduce_only) lots = std::min(lots, -sign * get_holding(account, market).size);
   if (lots <= 0) return {.taker_reason = CancelReason::reduce_only};
-  if (has_switch_expired(resting.owner, resting.order)) return {.maker_reason = CancelReason::dead_man_switch};
+  if (const auto reason = find_lapse(resting)) return {.maker_reason = reason};
   if (resting.owner == account) return {.maker_reason = CancelReason::self_trade};
   const Integer closable_lots = sign * get_holding(resting.owner, market).size;
   if (resting.order.reduce_only && bug_ != Bug::no_reduce_only_cap) lots = std::min(lots, closable_lots);
@@ -72,7 +75,7 @@ std::optional<CancelReason> Model::match(AccountIndex account, PlaceOrder& order
                                          int64_t& steps_left) {
   while (order.size.value > 0) {
     if (order.reduce_only && get_holding(account, order.market).size == 0) return CancelReason::reduce_only;
-    const OpenOrder* best = find_best(order.market, to_sign(order.side), order.price.value);
+    const OpenOrder* best = find_best(order.market, to_sign(order.side), get_price(order));
     if (best == nullptr) break;
     if (steps_left <= 0) return CancelReason::match_limit;
     --steps_left;
@@ -87,7 +90,8 @@ std::optional<CancelReason> Model::match(AccountIndex account, PlaceOrder& order
     }
     order.size.value -= step.size;
     reduce_order(resting.owner, resting.order.client_order_id, step.size, step.size);
-    execute_trade(step.maker, step.taker, order.market, resting.order.price.value, step.size);
+    execute_trade(step.maker, step.taker, order.market, get_price(resting.order), step.size);
+    if (count_quote_fill(resting, step.size)) cancel_quotes(resting.owner, order.market);
   }
   return std::nullopt;
 }
@@ -98,18 +102,20 @@ std::pair<bool, int64_t> Model::simulate_match(AccountIndex account, PlaceOrder 
   Trial trial(*this, order.market);
   trial.save_account(account);
   int64_t step_count = 0;
-  for (const auto& [priority, key] : listings_[order.market].books[-sign]) {
-    if (order.size.value == 0 || priority.first > sign * order.price.value || ++step_count > step_limit) break;
-    const OpenOrder& resting = *find_order(key.first, key.second);
+  visit_book(order.market, -sign, [&](const OpenOrder& resting) {
+    const int64_t price = get_price(resting.order);
+    if (order.size.value == 0 || sign * price > sign * get_price(order) || ++step_count > step_limit) return false;
+    if (is_protection_tripped(resting.owner, resting.order)) return true;
     const Step step = plan_step(account, order, resting, /*is_liquidation=*/false);
-    if (step.taker_reason) break;
+    if (step.taker_reason) return false;
     trial.save_account(resting.owner);
     add_open_lots(resting.owner, resting.order, step.maker_reason ? -resting.order.size.value : -step.size);
-    if (step.maker_reason) continue;
-    for (const Leg& leg : {step.maker, step.taker}) apply_fill(leg, order.market, resting.order.price.value, step.size);
+    if (step.maker_reason) return true;
+    for (const Leg& leg : {step.maker, step.taker}) apply_fill(leg, order.market, price, step.size);
+    simulate_quote_fill(resting, step.size);
     order.size.value -= step.size;
-    if (step.is_capped) break;
-  }
+    return !step.is_capped;
+  });
   return {order.size.value == 0, step_count};
 }
 
@@ -119,10 +125,13 @@ Refusal Model::check_fill_or_kill(AccountIndex account, const PlaceOrder& order)
   const int64_t step_limit = get_step_limit(account, /*is_check=*/true);
   int64_t step_count = 0;
   Integer depth;
-  for (const auto& [priority, key] : listings_[order.market].books[-sign]) {
-    if (depth >= order.size.value || priority.first > sign * order.price.value || ++step_count > step_limit) break;
-    if (key.first != account) depth += find_order(key.first, key.second)->order.size.value;
-  }
+  visit_book(order.market, -sign, [&](const OpenOrder& resting) {
+    if (depth >= order.size.value || sign * get_price(resting.order) > sign * get_price(order) ||
+        ++step_count > step_limit)
+      return false;
+    if (resting.owner != account) depth += resting.order.size.value;
+    return true;
+  });
   bool can_fill = depth >= order.size.value;
   if (can_fill) std::tie(can_fill, step_count) = simulate_match(account, order, step_limit);
   if (can_fill) return std::nullopt;

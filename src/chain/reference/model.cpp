@@ -25,11 +25,13 @@ void Model::begin_block(uint64_t height, uint64_t time_ms, const RiskWork& work)
   expire_rankings();
   expire_blocked_ids();
   fire_switches();
+  cancel_expired_orders();
 }
 
 void Model::end_block() {
   run_funding();
   update_marks();
+  match_crossed_pegs();
   run_triggers();
   check_changed_accounts();
   is_review_behind_ = move_.step_count > 0 || !review_accounts();
@@ -39,6 +41,7 @@ void Model::end_block() {
   if (move_.step_count == 0) close_settled_markets();
   finish_deferred_cancels();
   trim_unbacked_state();
+  cancel_unfilled_attachments();
   previous_block_time_ms_ = time_ms_;
 }
 

@@ -6,6 +6,8 @@
 // so no equity in it is ever negative, and it has no bad debt.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <algorithm>
 #include <functional>
 #include <numeric>
@@ -59,7 +61,8 @@ class Model {
   std::vector<std::pair<MarketId, int64_t>> funding_rates_ppb;
 
  private:
-  // Restores the cash and the holding in one market of each saved account when it goes out of scope.
+  // Restores the cash, and the holding and the protection in one market, of each saved account when it goes out of
+  // scope.
   class Trial {
    public:
     Trial(Model& model, MarketId market) : model_(model), market_(market) {}
@@ -73,7 +76,7 @@ class Model {
    private:
     Model& model_;
     MarketId market_;
-    std::vector<std::tuple<AccountIndex, Integer, Holding>> saved_;
+    std::vector<std::tuple<AccountIndex, Integer, Holding, std::optional<Protection>>> saved_;
   };
 
   // holdings.cpp
@@ -87,6 +90,9 @@ class Model {
 
   // books.cpp
   const OpenOrder* find_order(AccountIndex account, ClientOrderId id) const;
+  bool is_id_taken(AccountIndex account, ClientOrderId id) const;
+  int64_t get_price(const PlaceOrder& order) const;
+  void visit_book(MarketId market, int sign, absl::FunctionRef<bool(const OpenOrder&)> visit) const;
   OrderQueue& get_queue(const PlaceOrder& order);
   void add_open_lots(AccountIndex account, const PlaceOrder& order, int64_t lots);
   void insert_order(AccountIndex account, const PlaceOrder& order, int64_t filled = 0,
@@ -95,16 +101,21 @@ class Model {
   void dequeue_order(const OpenOrder& open);
   void reduce_order(AccountIndex account, ClientOrderId id, int64_t lots, int64_t filled_lots);
   OpenOrder erase_order(AccountIndex account, ClientOrderId id);
+  void report_cancel(AccountIndex account, const protocol::OrderCancelledEvent& event);
   void cancel_order(AccountIndex account, ClientOrderId id, CancelReason reason);
   int64_t cancel_where(AccountIndex account, CancelReason reason,
                        const std::function<bool(const PlaceOrder&)>& predicate);
   int64_t defer_cancels(AccountIndex account, CancelReason reason, std::vector<OpenOrder> orders);
   bool finish_trigger_cancel(AccountIndex account, ClientOrderId id);
   void finish_deferred_cancels();
+  bool has_expired(const PlaceOrder& order) const;
+  void cancel_expired_orders();
   bool has_resting_order(AccountIndex account, MarketId market) const;
   int64_t count_orders(AccountIndex account, bool counts_triggers) const;
 
   // orders.cpp
+  Refusal check_price(MarketId market, int64_t price) const;
+  Refusal check_extension(const PlaceOrder& order) const;
   Refusal check_fields(const PlaceOrder& order) const;
   bool is_closing(AccountIndex account, const PlaceOrder& order) const;
   Refusal check_market(AccountIndex account, const PlaceOrder& order) const;
@@ -137,6 +148,31 @@ class Model {
   Integer sum_volume(const std::map<uint64_t, Integer>& daily_volumes) const;
   protocol::FeeTier get_rates(AccountIndex account, MarketId market) const;
   void add_volume(AccountIndex account, const Integer& notional);
+
+  // pegs.cpp
+  Refusal check_peg(const PlaceOrder& order) const;
+  std::optional<CancelReason> find_lapse(const OpenOrder& resting) const;
+  void reenter_peg(OpenOrder open);
+  void match_crossed_pegs();
+
+  // protections.cpp
+  Refusal act(AccountIndex account, const protocol::SetMakerProtection& action);
+  bool is_protection_tripped(AccountIndex account, const PlaceOrder& order) const;
+  int64_t cap_quote_fill(const OpenOrder& resting, int64_t size) const;
+  bool count_quote_fill(const OpenOrder& resting, int64_t size);
+  void simulate_quote_fill(const OpenOrder& resting, int64_t size);
+  void cancel_quotes(AccountIndex account, MarketId market);
+  void trim_protections(AccountIndex account);
+
+  // attachments.cpp
+  Refusal check_attachments(AccountIndex account, const PlaceOrder& entry) const;
+  void add_attachments(AccountIndex account, const PlaceOrder& entry);
+  std::vector<OpenOrder> list_attachments(AccountIndex account, ClientOrderId entry_id) const;
+  void resize_attachment(OpenOrder open, bool is_unfilled, int64_t size);
+  void cover_fill(const Leg& leg, int64_t opened_size);
+  void cancel_unfilled_attachments();
+  void disarm_attachments(AccountIndex account, MarketId market, int closing_sign);
+  void cancel_linked_orders(const OpenOrder& fired);
 
   // fills.cpp
   protocol::FillEvent apply_fill(const Leg& leg, MarketId market, int64_t price, int64_t size);
@@ -238,8 +274,11 @@ class Model {
   void run_funding();
 
   // triggers.cpp
+  Refusal check_trigger_entries(AccountIndex account, int64_t count) const;
   Refusal add_trigger(AccountIndex account, const PlaceOrder& order);
-  bool is_due(const PlaceOrder& order, int64_t price) const;
+  bool is_due(const OpenOrder& open, int64_t price) const;
+  void start_trailing(OpenOrder open);
+  void update_trailing_stops(MarketId market);
   bool is_protective(AccountIndex account, const PlaceOrder& order) const;
   bool is_active(MarketId market) const;
   void arm_triggers(AccountIndex account, MarketId market);
@@ -294,6 +333,8 @@ class Model {
   int64_t next_sequence_ = 0;
   int64_t last_old_sequence_ = 0;  // Orders with a later sequence entered in this block.
   std::map<int64_t, std::pair<AccountIndex, ClientOrderId>> fired_triggers_;  // By sequence.
+  std::set<std::tuple<uint64_t, AccountIndex, ClientOrderId>> expiries_;
+  std::vector<std::tuple<AccountIndex, ClientOrderId, CancelReason>> ended_orders_;  // In this block.
   std::map<AccountIndex, DeferredCancels> deferred_cancels_;
   AccountIndex next_deferred_account_ = 0;
   int64_t bulk_cancels_left_ = 0;                                                       // In this block.

@@ -109,6 +109,7 @@ void Model::advance_marks(int64_t step) {
   for (size_t market = 0; market < listings_.size(); ++market) {
     Listing& listing = listings_[market];
     listing.mark = get_mark_at_step(market, step);
+    update_trailing_stops(market);
     listing.funding_index += listing.move_funding;
     listing.due_funding -= listing.move_funding;
     listing.applied_funding += listing.move_funding;

@@ -5,20 +5,40 @@ namespace tuvalo::reference {
 
 using namespace protocol;
 
+Refusal Model::check_price(MarketId market, int64_t price) const {
+  if (price <= 0) return TradingRefusal::invalid_price;
+  return get_value(market, price, 1) > raise_two(46) ? TradingRefusal::overflow : Refusal();
+}
+
+Refusal Model::check_extension(const PlaceOrder& order) const {
+  const bool is_trailing = order.trigger == TriggerType::trailing_stop;
+  if (order.peg_offset && (is_trigger(order) || order.type == OrderType::market))
+    return TradingRefusal::invalid_order_type;
+  if (order.expiry_time_ms > 0 && !is_trigger(order) && !can_rest(order)) return TradingRefusal::invalid_order_type;
+  if (order.has_attachments() && (!is_quote(order) || order.client_order_id >= first_attached_order_id))
+    return TradingRefusal::invalid_order_type;
+  if (order.trailing_bps > 0 && !is_trailing) return TradingRefusal::invalid_order_type;
+  for (const Price price : {order.take_profit_price, order.stop_loss_price}) {
+    if (const Refusal refusal = price.value != 0 ? check_price(order.market, price.value) : Refusal()) return refusal;
+  }
+  if (!is_trailing) return std::nullopt;
+  if (order.type == OrderType::limit) return TradingRefusal::invalid_order_type;
+  const bool is_rate_valid = order.trailing_bps >= 10 && order.trailing_bps <= 1'000 && order.trailing_bps % 10 == 0;
+  return is_rate_valid ? Refusal() : TradingRefusal::invalid_trailing_bps;
+}
+
 Refusal Model::check_fields(const PlaceOrder& order) const {
-  const auto check_price = [&](Price price) -> Refusal {
-    if (price.value <= 0) return TradingRefusal::invalid_price;
-    if (get_value(order.market, price.value, 1) > raise_two(46)) return TradingRefusal::overflow;
-    return std::nullopt;
-  };
   const bool is_whole_position = order.size.value == 0 && order.reduce_only && order.trigger != TriggerType::none;
   if (order.size.value <= 0 && !is_whole_position) return TradingRefusal::invalid_size;
   if (order.size.value > raise_two(40)) return TradingRefusal::overflow;
-  if (order.type == OrderType::limit && check_price(order.price)) return check_price(order.price);
+  if (const Refusal refusal = check_price(order.market, order.price.value); refusal && order.type == OrderType::limit)
+    return refusal;
   if (order.type == OrderType::market && (order.price.value != 0 || order.time_in_force == TimeInForce::post_only)) {
     return TradingRefusal::invalid_order_type;
   }
-  if (order.trigger != TriggerType::none) return check_price(order.trigger_price);
+  if (const Refusal refusal = check_extension(order)) return refusal;
+  if (order.trigger == TriggerType::trailing_stop && order.trigger_price.value == 0) return std::nullopt;
+  if (order.trigger != TriggerType::none) return check_price(order.market, order.trigger_price.value);
   if (order.trigger_price.value != 0) return TradingRefusal::invalid_order_type;
   return std::nullopt;
 }
@@ -42,7 +62,7 @@ Refusal Model::check_market(AccountIndex account, const PlaceOrder& order) const
 }
 
 int64_t Model::get_limit_price(const PlaceOrder& order) const {
-  if (order.type == OrderType::limit) return order.price.value;
+  if (order.type == OrderType::limit) return get_price(order);
   const int sign = to_sign(order.side);
   const int64_t mark = listings_[order.market].mark;
   return sign *
@@ -61,11 +81,11 @@ Refusal Model::check_margin(AccountIndex account, const PlaceOrder& order, bool 
   if (is_closing(account, order)) return std::nullopt;
   if (order.reduce_only) return TradingRefusal::reduce_only_would_increase;
 
-  int64_t price = order.price.value;
+  int64_t price = get_price(order);
   int64_t highest_price = price;
   if (is_market_order) {
     const OpenOrder* best = find_best(market, sign, price);
-    const int64_t best_price = best == nullptr ? listing.mark : best->order.price.value;
+    const int64_t best_price = best == nullptr ? listing.mark : get_price(best->order);
     price = sign > 0 ? best_price : std::min(best_price, listing.mark);
     highest_price = std::max(best_price, listing.mark);
   }
@@ -89,13 +109,15 @@ Refusal Model::check_margin(AccountIndex account, const PlaceOrder& order, bool 
 
 PlaceOrder Model::to_limit_order(const PlaceOrder& order) const {
   const bool is_immediate = order.type == OrderType::market && order.time_in_force != TimeInForce::fok;
-  return {order.client_order_id,
-          order.market,
-          order.side,
-          Price(get_limit_price(order)),
-          order.size,
-          is_immediate ? TimeInForce::ioc : order.time_in_force,
-          order.reduce_only};
+  return {.client_order_id = order.client_order_id,
+          .market = order.market,
+          .side = order.side,
+          .price = order.peg_offset ? order.price : Price(get_limit_price(order)),
+          .size = order.size,
+          .time_in_force = is_immediate ? TimeInForce::ioc : order.time_in_force,
+          .reduce_only = order.reduce_only,
+          .peg_offset = order.peg_offset,
+          .expiry_time_ms = order.expiry_time_ms};
 }
 
 // Requires a limit order without a trigger.
@@ -103,10 +125,13 @@ Refusal Model::check_entry(AccountIndex account, const PlaceOrder& order, bool i
   const MarketId market = order.market;
   const int sign = to_sign(order.side);
   if (const Refusal refusal = check_market(account, order)) return refusal;
-  if (sign * order.price.value > sign * get_band_limit(market, sign)) return TradingRefusal::outside_price_band;
-  if (get_value(market, order.price.value, order.size.value) > raise_two(56)) return TradingRefusal::overflow;
+  if (has_expired(order)) return TradingRefusal::invalid_expiry;
+  if (const Refusal refusal = check_peg(order)) return refusal;
+  const int64_t price = get_price(order);
+  if (sign * price > sign * get_band_limit(market, sign)) return TradingRefusal::outside_price_band;
+  if (get_value(market, price, order.size.value) > raise_two(56)) return TradingRefusal::overflow;
   if (const Refusal refusal = check_margin(account, order, is_market_order)) return refusal;
-  if (order.time_in_force == TimeInForce::post_only && find_best(market, sign, order.price.value) != nullptr)
+  if (order.time_in_force == TimeInForce::post_only && find_best(market, sign, price) != nullptr)
     return TradingRefusal::post_only_would_cross;
   return order.time_in_force == TimeInForce::fok ? check_fill_or_kill(account, order) : std::nullopt;
 }
@@ -132,17 +157,20 @@ void Model::enter(AccountIndex account, PlaceOrder order, int64_t filled) {
   if (order.size.value == 0) return;
   if (!reason && !can_rest(order)) reason = CancelReason::immediate_or_cancel;
   if (reason) {
-    events.push_back({account, OrderCancelledEvent{order.client_order_id, order.market, *reason, order.size}});
+    report_cancel(account, {order.client_order_id, order.market, *reason, order.size});
   } else {
     insert_order(account, order, filled + size - order.size.value);
   }
 }
 
 Refusal Model::enter_new(AccountIndex account, const PlaceOrder& order, const std::optional<TradingEvent>& event) {
+  if (can_rest(order) && is_protection_tripped(account, order)) return TradingRefusal::maker_protection_tripped;
   if (const Refusal refusal = can_rest(order) ? check_book_entry(account) : Refusal()) return refusal;
   const PlaceOrder limit_order = to_limit_order(order);
   if (const Refusal refusal = check_entry(account, limit_order, order.type == OrderType::market)) return refusal;
+  if (const Refusal refusal = check_attachments(account, order)) return refusal;
   if (event) events.push_back({account, *event});
+  add_attachments(account, order);
   enter(account, limit_order, 0);
   return std::nullopt;
 }
@@ -150,6 +178,7 @@ Refusal Model::enter_new(AccountIndex account, const PlaceOrder& order, const st
 // Leaves the id unused.
 Refusal Model::accept_order(AccountIndex account, const PlaceOrder& action) {
   if (const Refusal refusal = check_fields(action)) return refusal;
+  if (action.is_attached) return TradingRefusal::invalid_order_type;
   const ClientOrderId id = action.client_order_id;
   if (const Refusal refusal = check_id(account, id)) return refusal;
   if (has_switch_fired(account, action)) return TradingRefusal::dead_man_switch_fired;

@@ -26,7 +26,9 @@ using Group = std::optional<MarketId>;
 TUVALO_NAMED_ENUM(Bug, none, newest_order_first, larger_modify_keeps_priority, fee_rounds_down, no_instant_loss,
                   no_maker_margin_check, no_reduce_only_cap, no_tier_deduction, funding_charges_halts,
                   best_account_liquidated_first, closes_one_step_late, deleverage_at_mark, no_id_blocking,
-                  kept_profit_pays_losses, volume_never_expires, liquidation_pays_rebate, no_transfer_hold)
+                  kept_profit_pays_losses, volume_never_expires, liquidation_pays_rebate, no_transfer_hold,
+                  protection_caps_no_fill, pegged_order_first, no_peg_limit, attachment_keeps_its_size,
+                  trailing_peak_stays)
 
 struct AccountEvent {
   AccountIndex account = 0;
@@ -76,9 +78,26 @@ struct OpenOrder {
   AccountIndex owner = 0;
   PlaceOrder order;
   int64_t filled = 0;
-  int64_t sequence = 0;     // Its time priority.
-  bool is_dormant = false;  // A reduce-only trigger order that has no position to close yet.
-  bool has_fired = false;   // A trigger order whose remainder is tried again in each block.
+  int64_t sequence = 0;        // Its time priority.
+  bool is_dormant = false;     // A reduce-only trigger order that has no position to close yet.
+  bool has_fired = false;      // A trigger order whose remainder is tried again in each block.
+  bool is_unfilled = false;    // An attached order whose entry has not opened the current position.
+  ClientOrderId entry_id = 0;  // Of an attached order.
+  bool is_trailing = false;    // A trailing stop that has started.
+};
+
+struct TrailingStop {
+  AccountIndex owner = 0;
+  ClientOrderId id = 0;
+  int64_t best_mark = 0;  // Since it started.
+};
+
+struct Protection {
+  protocol::SetMakerProtection setting;
+  std::optional<uint64_t> window_start_ms{};
+  int64_t filled_size = 0;
+  int64_t fill_count = 0;
+  bool is_tripped = false;
 };
 
 // Orders by (signed price, sequence), so that the first trades or fires first. The values are their owners and ids.
@@ -103,12 +122,14 @@ struct Trader {
   mutable uint64_t valuation_epoch = 0;
   absl::btree_map<ClientOrderId, OpenOrder> resting_orders, triggers;
   uint64_t step_block = 0;
-  int64_t own_step_count = 0;        // In the block whose Model::block_count_ is `step_block`.
-  uint64_t margin_change_block = 0;  // The last block with a change of leverage or a transfer of isolated margin.
+  int64_t own_step_count = 0;  // In the block whose Model::block_count_ is `step_block`.
+  uint64_t margin_change_block =
+      0;  // The last block with a change of leverage or protection, or a transfer of isolated margin.
   uint64_t free_margin_block = 0;
   Integer lowest_free_margin;  // In the block whose Model::block_count_ is `free_margin_block`.
   std::map<std::optional<MarketId>, ArmedSwitch> armed_switches;
   std::map<std::optional<MarketId>, FiredSwitch> fired_switches;
+  std::map<MarketId, Protection> protections;
   std::set<Group> groups_in_liquidation;
   std::map<MarketId, int64_t> levels;
   bool is_in_review_queue = false;
@@ -170,6 +191,8 @@ struct Ranking {
 struct Listing {
   protocol::MarketParameters parameters;
   BySign<OrderQueue> books, triggers;
+  BySign<OrderQueue> pegged_books;                                              // By offset instead of price.
+  BySign<std::map<std::pair<uint16_t, int64_t>, TrailingStop>> trailing_stops;  // By rate and sequence.
   BySign<std::set<AccountIndex>> holders;
   Integer long_lots;
   int64_t report = 0;
@@ -212,6 +235,7 @@ inline int get_direction(const PlaceOrder& order) {
   return to_sign(order.side) * (order.trigger == protocol::TriggerType::stop ? 1 : -1);
 }
 inline bool is_trigger(const PlaceOrder& order) { return order.trigger != protocol::TriggerType::none; }
+inline bool is_quote(const PlaceOrder& order) { return !is_trigger(order) && !order.reduce_only; }
 inline bool can_rest(const PlaceOrder& order) {
   return order.type == protocol::OrderType::limit && order.time_in_force != protocol::TimeInForce::ioc &&
          order.time_in_force != protocol::TimeInForce::fok;

@@ -11,22 +11,34 @@ bool is_conditional(const PlaceOrder& order) {
   return order.time_in_force == TimeInForce::fok || order.time_in_force == TimeInForce::post_only;
 }
 
+// `sign` is that of the order's side.
+bool has_retreated(const TrailingStop& stop, int sign, int64_t rate_bps, int64_t mark) {
+  return Integer(sign) * (mark - stop.best_mark) * 10'000 >= Integer(stop.best_mark) * rate_bps;
+}
+
 }  // namespace
 
 bool Model::is_protective(AccountIndex account, const PlaceOrder& order) const {
-  return is_trigger(order) && order.reduce_only && is_closing(account, order);
+  if (!is_trigger(order) || !order.reduce_only || !is_closing(account, order)) return false;
+  return !order.is_attached || !find_order(account, order.client_order_id)->is_unfilled;
+}
+
+Refusal Model::check_trigger_entries(AccountIndex account, int64_t count) const {
+  const auto deferred = deferred_cancels_.find(account);
+  if (count_orders(account, true) + count > 256 ||
+      (deferred != deferred_cancels_.end() && deferred->second.triggers.size() > 256))
+    return TradingRefusal::too_many_orders;
+  return can_add_entry(account, count_orders(account, true) + count - 1) ? Refusal()
+                                                                         : TradingRefusal::insufficient_collateral;
 }
 
 Refusal Model::add_trigger(AccountIndex account, const PlaceOrder& order) {
   if (order.reduce_only && is_conditional(order)) return TradingRefusal::invalid_order_type;
-  const auto deferred = deferred_cancels_.find(account);
-  if (count_orders(account, true) >= 256 ||
-      (deferred != deferred_cancels_.end() && deferred->second.triggers.size() > 256))
-    return TradingRefusal::too_many_orders;
-  if (!can_add_entry(account, count_orders(account, true))) return TradingRefusal::insufficient_collateral;
+  if (const Refusal refusal = check_trigger_entries(account, 1)) return refusal;
   if (const Refusal refusal = check_market(account, order)) return refusal;
+  if (has_expired(order)) return TradingRefusal::invalid_expiry;
   const auto would_wait = [&](int64_t mark) { return get_direction(order) * (mark - order.trigger_price.value) < 0; };
-  bool is_plausible = would_wait(listings_[order.market].report);
+  bool is_plausible = order.trigger_price.value == 0 || would_wait(listings_[order.market].report);
   for (const auto& [height, mark] : listings_[order.market].replaced_marks) is_plausible |= would_wait(mark);
   if (!is_plausible) return TradingRefusal::would_trigger_immediately;
   const bool protects_position = order.reduce_only && get_holding(account, order.market).size != 0;
@@ -36,10 +48,36 @@ Refusal Model::add_trigger(AccountIndex account, const PlaceOrder& order) {
   return std::nullopt;
 }
 
-bool Model::is_due(const PlaceOrder& order, int64_t price) const {
-  return order.trigger != TriggerType::none && is_fresh(order.market) &&
-         listings_[order.market].state != MarketState::settled &&
-         get_direction(order) * (price - order.trigger_price.value) >= 0;
+// Whether a mark of `price` would fire the order, or let its remainder try again.
+bool Model::is_due(const OpenOrder& open, int64_t price) const {
+  const PlaceOrder& order = open.order;
+  const Listing& listing = listings_[order.market];
+  if (!is_trigger(order) || !is_fresh(order.market) || listing.state == MarketState::settled) return false;
+  if (open.has_fired) return true;
+  if (order.trigger != TriggerType::trailing_stop)
+    return get_direction(order) * (price - order.trigger_price.value) >= 0;
+  const int sign = to_sign(order.side);
+  return open.is_trailing && has_retreated(listing.trailing_stops[sign].at({order.trailing_bps, open.sequence}), sign,
+                                           order.trailing_bps, price);
+}
+
+void Model::start_trailing(OpenOrder open) {
+  next_sequence_ += bug_ == Bug::newest_order_first ? -1 : 1;
+  open.sequence = next_sequence_;
+  open.is_trailing = true;
+  store_order(open);
+  const PlaceOrder& order = open.order;
+  Listing& listing = listings_[order.market];
+  listing.trailing_stops[to_sign(order.side)][{order.trailing_bps, open.sequence}] = {open.owner, order.client_order_id,
+                                                                                      listing.mark};
+}
+
+// Call it when the mark has changed.
+void Model::update_trailing_stops(MarketId market) {
+  if (bug_ == Bug::trailing_peak_stays) return;
+  Listing& listing = listings_[market];
+  for (auto& [rank, stop] : listing.trailing_stops[1]) stop.best_mark = std::min(stop.best_mark, listing.mark);
+  for (auto& [rank, stop] : listing.trailing_stops[-1]) stop.best_mark = std::max(stop.best_mark, listing.mark);
 }
 
 bool Model::is_active(MarketId market) const {
@@ -62,6 +100,7 @@ void Model::queue_retry(OpenOrder open) {
   next_sequence_ += bug_ == Bug::newest_order_first ? -1 : 1;
   open.sequence = next_sequence_;
   open.has_fired = true;
+  open.is_trailing = false;
   store_order(open);
 }
 
@@ -91,11 +130,15 @@ void Model::fire_trigger(AccountIndex account, ClientOrderId id) {
   if (finish_trigger_cancel(account, id)) return;
   if (has_switch_expired(account, find_order(account, id)->order))
     return cancel_order(account, id, CancelReason::dead_man_switch);
+  if (const OpenOrder& stored = *find_order(account, id); !stored.has_fired && has_expired(stored.order))
+    return cancel_order(account, id, CancelReason::good_till_date);
   OpenOrder open = erase_order(account, id);
   PlaceOrder& order = open.order;
+  if (order.trigger == TriggerType::trailing_stop && !open.is_trailing && !open.has_fired) return start_trailing(open);
   const Integer opposing = -to_sign(order.side) * get_holding(account, order.market).size;
   if (order.size.value == 0) order.size.value = static_cast<int64_t>(opposing);
   if (!open.has_fired) events.push_back({account, OrderTriggeredEvent{id, order.market}});
+  if (!open.has_fired && order.is_attached) cancel_linked_orders(open);
 
   const bool may_close = opposing > 0 && !is_conditional(order);
   if (!order.reduce_only && !(may_close && order.type == OrderType::market && order.size.value <= opposing)) {
@@ -127,7 +170,8 @@ void Model::retry_fired_triggers() {
   }
 }
 
-// Upward triggers precede downward ones, the nearest and oldest first. Returns how many fired.
+// Upward triggers precede downward ones, the nearest and oldest first. Trailing stops follow, by rate and age. Returns
+// how many fired.
 int64_t Model::fire_market_triggers(MarketId market, int64_t max_count) {
   const Listing& listing = listings_[market];
   if (!is_active(market)) return 0;
@@ -138,6 +182,15 @@ int64_t Model::fire_market_triggers(MarketId market, int64_t max_count) {
            queue.begin()->first.first <= direction * listing.mark;
          ++count)
       fire_trigger(queue.begin()->second.first, queue.begin()->second.second);
+  }
+  for (const int sign : {1, -1}) {
+    const auto& stops = listing.trailing_stops[sign];
+    for (; count < max_count && steps_.total < 8'192; ++count) {
+      const auto due = std::ranges::find_if(
+          stops, [&](const auto& entry) { return has_retreated(entry.second, sign, entry.first.first, listing.mark); });
+      if (due == stops.end()) break;
+      fire_trigger(due->second.owner, due->second.id);
+    }
   }
   return count;
 }
@@ -162,8 +215,8 @@ void Model::run_triggers() {
 int64_t Model::run_account_triggers(AccountIndex account) {
   std::vector<PlaceOrder> due;
   for (const auto& [id, open] : traders_[account].triggers) {
-    const int64_t price = open.has_fired ? open.order.trigger_price.value : listings_[open.order.market].mark;
-    if (!open.is_dormant && is_due(open.order, price)) due.push_back(open.order);
+    if (!open.is_dormant && !open.is_unfilled && is_due(open, listings_[open.order.market].mark))
+      due.push_back(open.order);
   }
   work_.liquidation -= count_orders(account, true);
   const StepCounts old_steps = steps_;
@@ -174,8 +227,9 @@ int64_t Model::run_account_triggers(AccountIndex account) {
     const bool only_reduces = opposing > 0 && (order.reduce_only || order.size.value <= opposing);
     if (is_suspended(order.market) && !(only_reduces && get_equity(account, group) < get_maintenance(account, group)))
       continue;
-    // An earlier order may have closed the position, which cancels the reduce-only ones.
-    if (!finish_trigger_cancel(account, order.client_order_id) && find_order(account, order.client_order_id) != nullptr)
+    // An earlier order may have closed the position, which cancels or disarms the reduce-only ones.
+    if (finish_trigger_cancel(account, order.client_order_id)) continue;
+    if (const OpenOrder* open = find_order(account, order.client_order_id); open != nullptr && !open->is_unfilled)
       fire_trigger(account, order.client_order_id);
   }
   steps_.shared = old_steps.shared;

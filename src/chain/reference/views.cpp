@@ -42,7 +42,8 @@ AccountView Model::get_view(AccountIndex account) const {
   for (const auto* orders : {&traders_[account].resting_orders, &traders_[account].triggers}) {
     for (const auto& [id, open] : *orders) {
       PlaceOrder order = open.order;
-      if (open.has_fired) std::tie(order.trigger, order.trigger_price) = std::pair(TriggerType::none, Price(0));
+      if (open.has_fired)
+        std::tie(order.trigger, order.trigger_price, order.trailing_bps) = std::tuple(TriggerType::none, Price(0), 0);
       view.open_orders.push_back({order, Size(open.filled)});
     }
   }

@@ -76,9 +76,10 @@ std::pair<Integer, TradingRefusal> Model::get_free_equity(AccountIndex account, 
   const Integer amount = std::max<Integer>(
       get_usable_equity(account, group) - std::max(get_initial(account, group), round_up(notional, 10)), 0);
   if (group) return {amount, TradingRefusal::insufficient_margin};
-  const int64_t backed_count = std::max({count_orders(account, false), count_orders(account, true),
-                                         std::ssize(traders_[account].armed_switches)}) -
-                               16;
+  const int64_t backed_count =
+      std::max({count_orders(account, false), count_orders(account, true), std::ssize(traders_[account].armed_switches),
+                std::ssize(traders_[account].protections)}) -
+      16;
   const Integer spare = std::max<Integer>(get_collateral(account) - backed_count * 1'000'000, 0);
   if (spare < amount) return {spare, TradingRefusal::insufficient_collateral};
   return {amount, get_held_refusal(account)};

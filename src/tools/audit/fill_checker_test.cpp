@@ -37,6 +37,9 @@ class RandomChain : public ExchangeChain {
     check_block(checker);
   }
 
+  uint64_t get_time_ms() const { return result_.block.time_ms; }
+
+  bool has_extensions = false;  // Maker protection, and pegged, expiring, attached and trailing orders.
   size_t ladders_per_block = 0;
   std::array<size_t, 2> ladder_counts{};  // refused, and placed
 
@@ -124,6 +127,34 @@ class RandomChain : public ExchangeChain {
       order.trigger_price = price;
       if (order.reduce_only && draw(0, 1) == 0) order.size = {};
     }
+    return has_extensions ? extend_order(order) : order;
+  }
+
+  protocol::TradingAction extend_order(PlaceOrder order) {
+    if (draw(0, 30) == 0)
+      return protocol::SetMakerProtection{order.market, 500, Size(draw(0, 4'000)), static_cast<uint16_t>(draw(0, 3))};
+    const int64_t mark = prices_[order.market];
+    const int64_t gain = (order.side == Side::buy ? 1 : -1) * mark * draw(1, 200) / 10'000;
+    if (order.trigger != TriggerType::none && draw(0, 1) == 0) {
+      order = {order.client_order_id,
+               order.market,
+               order.side,
+               {},
+               order.size,
+               TimeInForce::ioc,
+               order.reduce_only,
+               OrderType::market,
+               500,
+               TriggerType::trailing_stop,
+               draw(0, 1) == 0 ? order.trigger_price : Price()};
+      order.trailing_bps = 10 * draw(1, 10);
+    } else if (draw(0, 2) == 0) {
+      order.peg_offset = order.price.value - mark;
+      order.price += Price(gain);
+    }
+    if (draw(0, 4) == 0)
+      std::tie(order.take_profit_price, order.stop_loss_price) = std::pair(Price(mark + gain), Price(mark - gain));
+    if (draw(0, 4) == 0) order.expiry_time_ms = result_.block.time_ms + draw(0, 5'000);
     return order;
   }
 
@@ -142,6 +173,30 @@ TEST(AuditTest, TradingRulesAgreeWithExchangeOnRandomBlocks) {
   }
   ASSERT_THAT(findings.get_messages(), testing::IsEmpty());
   for (const auto& [name, count] : findings.get_counts()) EXPECT_GT(count, 100) << name;
+}
+
+TEST(AuditTest, TradingRulesAgreeWithExchangeOnProtectedPeggedAndLinkedOrders) {
+  Findings findings;
+  for (uint64_t seed = 0; seed < exchange::get_property_seed_count(10); ++seed) {
+    RandomChain chain(seed);
+    chain.has_extensions = true;
+    FillChecker checker(chain.get_genesis(), {trader_count, initial_balance, {}, make_account_id}, findings);
+    for (int count = 0; count < 500; ++count) chain.check_next_block(checker);
+    // These exceed a block's budgets for expiries and bulk cancels.
+    const uint64_t expiry_time_ms = chain.get_time_ms() + 20'000;
+    chain.check_next_block(checker, 24'000, [&](uint32_t position) {
+      PlaceOrder order{100'000 + position, 0, Side::buy, Price(100'000), Size(20), TimeInForce::post_only};
+      order.peg_offset = -300 - static_cast<int32_t>(position % 50);
+      order.expiry_time_ms = expiry_time_ms;
+      if (position % 10 == 0) order.stop_loss_price = Price(1'000);
+      return order;
+    });
+    if (seed % 2 == 0) chain.check_next_block(checker, 300, [](uint32_t) { return CancelAll{}; });
+    for (int count = 0; count < 100; ++count) chain.check_next_block(checker);
+    checker.finish(true);
+  }
+  EXPECT_THAT(findings.get_messages(), testing::IsEmpty());
+  EXPECT_GT(findings.get_count("triggers_fired"), 100);
 }
 
 TEST(AuditTest, TradingRulesAgreeWithExchangeOnAtomicBundles) {

@@ -63,6 +63,17 @@ void add_place_command(Command& group) {
   command.add_option("--stop", request.stop_price, "Wait until the mark rises (buy) or falls (sell) to this price");
   command.add_option("--take-profit", request.take_profit_price,
                      "Wait until the mark falls (buy) or rises (sell) to this price");
+  command.add_option("--trailing-bps", request.trailing_bps,
+                     "Wait until the mark has retreated this far from its best value: 10 to 1000, in steps of 10");
+  command.add_option("--activation-price", request.activation_price,
+                     "Start to trail once the mark falls (buy) or rises (sell) to this price");
+  command.add_option("--attach-take-profit", request.attached_take_profit_price,
+                     "Close what this order opens when the mark reaches this price with a gain");
+  command.add_option("--attach-stop-loss", request.attached_stop_loss_price,
+                     "Close what this order opens when the mark reaches this price with a loss");
+  command.add_option("--peg", request.peg_offset,
+                     "Rest at the oracle price plus this offset in USD, such as --peg=-5, and no worse than --price");
+  command.add_option("--good-for", request.lifetime_seconds, "Cancel the order after this many seconds");
   command.add_option(
       "--max-slippage-bps", request.max_slippage_bps,
       fmt::format("A market order's limit, from the mark (default {})", protocol::PlaceOrder().max_slippage_bps));
@@ -85,6 +96,20 @@ void add_cancel_after_command(Command& group) {
     return set_dead_man_switch(session, market, timeout_ms,
                                includes_protective ? DeadManScope::all : DeadManScope::except_protective);
   });
+}
+
+void add_protect_command(Command& group) {
+  Command& command =
+      group.add_command("protect", "Set or reset maker protection, which cancels quotes after too many fills");
+  auto& request = command.create_state<terminal::ProtectionRequest>();
+  command.add_option("market", request.market, "Such as BTCUSDC").require();
+  command
+      .add_option("milliseconds", request.window_ms, "The window in which fills add up, or 0 to remove the protection")
+      .require();
+  command.add_option("--max-size", request.max_size, "The most that fills in a window, in base units");
+  command.add_option("--max-fills", request.max_fill_count, "The most fills in a window");
+  set_report(command, "order protect BTCUSDC 1000 --max-size 0.5",
+             [&request](Session& session) { return set_maker_protection(session, request); });
 }
 
 void add_order_commands(Command& root) {
@@ -110,6 +135,7 @@ void add_order_commands(Command& root) {
              [&](Session& session) { return cancel_all_orders(session, cancelled_market); });
 
   add_cancel_after_command(group);
+  add_protect_command(group);
 
   Command& list = group.add_command("list", "List the open orders");
   auto& listed_market = add_market_option(list, "Only in this market");

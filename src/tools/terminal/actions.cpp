@@ -79,7 +79,8 @@ Result<std::optional<MarketId>> find_market_filter(Session& session, const std::
 
 Result<Report> place_order(Session& session, const OrderRequest& request) {
   TUVALO_TRY(session.find_market_id(request.market));
-  PlaceOrder order = TUVALO_TRY(make_order(request, session.get_markets()));
+  const uint64_t now_ms = std::chrono::system_clock::now().time_since_epoch() / 1ms;
+  PlaceOrder order = TUVALO_TRY(make_order(request, session.get_markets(), now_ms));
   if (order.trigger != TriggerType::none && !request.reduce_only && !request.may_open_position) {
     order.reduce_only = TUVALO_TRY(reduces_position(session, order));
   }
@@ -161,6 +162,18 @@ Result<Report> set_dead_man_switch(Session& session, const std::optional<std::st
   const SetDeadManSwitch action{TUVALO_TRY(find_market_filter(session, market_name)), timeout_ms, scope};
   Report report = describe_finality(TUVALO_TRY(session.execute(action, HaltPolicy::send)));
   report.insert({{"timeout_ms", timeout_ms}, {"scope", get_name(scope)}});
+  return report;
+}
+
+Result<Report> set_maker_protection(Session& session, const ProtectionRequest& request) {
+  const MarketId market_id = TUVALO_TRY(session.find_market_id(request.market));
+  const gateway::Market market = session.get_markets().get_market(market_id);
+  const SetMakerProtection setting = TUVALO_TRY(make_protection(request, market));
+  Report report = describe_finality(TUVALO_TRY(session.execute(setting)));
+  report.insert({{"market", market.parameters.name},
+                 {"window_ms", setting.window_ms},
+                 {"max_size", exchange::format_size(setting.max_size, market.parameters)},
+                 {"max_fills", setting.max_fill_count}});
   return report;
 }
 

@@ -20,6 +20,7 @@ namespace tuvalo::terminal {
 [[nodiscard]] Result<Report> cancel_all_orders(Session& session, const std::optional<std::string>& market_name);
 [[nodiscard]] Result<Report> set_dead_man_switch(Session& session, const std::optional<std::string>& market_name,
                                                  uint32_t timeout_ms, protocol::DeadManScope scope);
+[[nodiscard]] Result<Report> set_maker_protection(Session& session, const ProtectionRequest& request);
 [[nodiscard]] Result<Report> set_leverage(Session& session, std::string_view market_name, uint16_t leverage);
 [[nodiscard]] Result<Report> withdraw_collateral(Session& session, const protocol::Withdraw& withdrawal);
 

@@ -27,6 +27,12 @@ Result<T> require_positive(std::string_view name, const Result<T>& value) {
   return value;
 }
 
+// Zero for an absent option.
+Result<Price> parse_optional_price(std::string_view name, const std::optional<std::string>& text,
+                                   const MarketParameters& market) {
+  return text ? require_positive(name, exchange::parse_price(*text, market)) : Price(0);
+}
+
 Result<> set_price(PlaceOrder& order, const OrderRequest& request, const MarketParameters& market) {
   if (!is_equal_ignoring_case(request.price, "market")) {
     if (request.max_slippage_bps) return make_error("--max-slippage-bps needs --price market");
@@ -43,7 +49,15 @@ Result<> set_price(PlaceOrder& order, const OrderRequest& request, const MarketP
 
 Result<> set_trigger(PlaceOrder& order, const OrderRequest& request, const MarketParameters& market) {
   if (request.stop_price && request.take_profit_price) return make_error("--stop excludes --take-profit");
-  if (request.stop_price) {
+  if (request.activation_price && !request.trailing_bps) return make_error("--activation-price needs --trailing-bps");
+  if (request.trailing_bps) {
+    if (request.stop_price || request.take_profit_price)
+      return make_error("--trailing-bps excludes --stop and --take-profit");
+    if (order.type != OrderType::market) return make_error("--trailing-bps needs --price market");
+    order.trigger = TriggerType::trailing_stop;
+    order.trailing_bps = *request.trailing_bps;
+    order.trigger_price = TUVALO_TRY(parse_optional_price("--activation-price", request.activation_price, market));
+  } else if (request.stop_price) {
     order.trigger = TriggerType::stop;
     order.trigger_price = TUVALO_TRY(require_positive("--stop", exchange::parse_price(*request.stop_price, market)));
   } else if (request.take_profit_price) {
@@ -67,7 +81,7 @@ Result<const gateway::Market*> find_market(const gateway::Markets& markets, std:
   return make_error("there is no market \"{}\"; `tuvalo markets` lists them", name);
 }
 
-Result<PlaceOrder> make_order(const OrderRequest& request, const gateway::Markets& markets) {
+Result<PlaceOrder> make_order(const OrderRequest& request, const gateway::Markets& markets, uint64_t now_ms) {
   if (request.reduce_only && request.may_open_position) return make_error("--reduce-only excludes --no-reduce-only");
   const gateway::Market& market = *TUVALO_TRY(find_market(markets, request.market));
   PlaceOrder order{.client_order_id = request.id.value_or(0),
@@ -77,7 +91,27 @@ Result<PlaceOrder> make_order(const OrderRequest& request, const gateway::Market
   order.size = TUVALO_TRY(require_positive("size", exchange::parse_size(request.size, market.parameters)));
   TUVALO_TRY(set_price(order, request, market.parameters));
   TUVALO_TRY(set_trigger(order, request, market.parameters));
+  if (request.peg_offset) {
+    const Result<int32_t> offset = exchange::parse_peg_offset(*request.peg_offset, market.parameters);
+    if (!offset) return make_error("--peg: {}", offset.error().message);
+    order.peg_offset = *offset;
+  }
+  if (request.lifetime_seconds == 0) return make_error("--good-for must be above zero");
+  if (request.lifetime_seconds) order.expiry_time_ms = now_ms + uint64_t{*request.lifetime_seconds} * 1'000;
+  order.take_profit_price =
+      TUVALO_TRY(parse_optional_price("--attach-take-profit", request.attached_take_profit_price, market.parameters));
+  order.stop_loss_price =
+      TUVALO_TRY(parse_optional_price("--attach-stop-loss", request.attached_stop_loss_price, market.parameters));
   return order;
+}
+
+Result<SetMakerProtection> make_protection(const ProtectionRequest& request, const gateway::Market& market) {
+  SetMakerProtection setting{market.id, request.window_ms, Size(0), request.max_fill_count};
+  if (request.max_size)
+    setting.max_size =
+        TUVALO_TRY(require_positive("--max-size", exchange::parse_size(*request.max_size, market.parameters)));
+  if (setting.has_limit() == (setting.window_ms != 0)) return setting;
+  return make_error("expected a window above 0 with --max-size or --max-fills, or a window of 0 with neither");
 }
 
 Result<AmendOrder> make_amendment(const ModifyRequest& request, const gateway::Market& market) {

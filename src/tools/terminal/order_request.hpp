@@ -17,6 +17,19 @@ struct OrderRequest {
   std::optional<uint16_t> max_slippage_bps;
   std::optional<protocol::ClientOrderId> id;
   bool may_open_position = false;  // Turns off the default that a stop which guards a position is reduce-only.
+  std::optional<std::string> peg_offset{};
+  std::optional<uint32_t> lifetime_seconds{};
+  std::optional<std::string> attached_take_profit_price{};
+  std::optional<std::string> attached_stop_loss_price{};
+  std::optional<uint16_t> trailing_bps{};
+  std::optional<std::string> activation_price{};
+};
+
+struct ProtectionRequest {
+  std::string market;
+  uint32_t window_ms = 0;
+  std::optional<std::string> max_size;
+  uint16_t max_fill_count = 0;
 };
 
 struct ModifyRequest {
@@ -30,8 +43,11 @@ struct ModifyRequest {
 [[nodiscard]] Result<protocol::TimeInForce> parse_time_in_force(const std::string& text);
 [[nodiscard]] Result<const gateway::Market*> find_market(const gateway::Markets& markets, std::string_view name);
 
-// The order's id is 0 if the request has none.
-[[nodiscard]] Result<protocol::PlaceOrder> make_order(const OrderRequest& request, const gateway::Markets& markets);
+// The order's id is 0 if the request has none. Its lifetime counts from `now_ms`.
+[[nodiscard]] Result<protocol::PlaceOrder> make_order(const OrderRequest& request, const gateway::Markets& markets,
+                                                      uint64_t now_ms = 0);
+[[nodiscard]] Result<protocol::SetMakerProtection> make_protection(const ProtectionRequest& request,
+                                                                   const gateway::Market& market);
 [[nodiscard]] Result<protocol::AmendOrder> make_amendment(const ModifyRequest& request, const gateway::Market& market);
 
 }  // namespace tuvalo::terminal

@@ -26,15 +26,19 @@ std::string_view describe_state(const Market& market) {
 }
 
 json::object describe_terms(const PlaceOrder& order, const Market& market) {
-  return {{"id", std::to_string(order.client_order_id)},
-          {"market", market.parameters.name},
-          {"side", get_name(order.side)},
-          {"type", get_name(order.type)},
-          {"price", describe_price(order.price, market)},
-          {"time_in_force", get_name(order.time_in_force)},
-          {"reduce_only", order.reduce_only},
-          {"trigger", order.trigger != TriggerType::none ? json::value(get_name(order.trigger)) : json::value()},
-          {"trigger_price", describe_price(order.trigger_price, market)}};
+  return {
+      {"id", std::to_string(order.client_order_id)},
+      {"market", market.parameters.name},
+      {"side", get_name(order.side)},
+      {"type", get_name(order.type)},
+      {"price", describe_price(order.price, market)},
+      {"time_in_force", get_name(order.time_in_force)},
+      {"reduce_only", order.reduce_only},
+      {"trigger", order.trigger != TriggerType::none ? json::value(get_name(order.trigger)) : json::value()},
+      {"trigger_price", describe_price(order.trigger_price, market)},
+      {"trailing_bps", order.trailing_bps != 0 ? json::value(order.trailing_bps) : json::value()},
+      {"peg_offset", order.peg_offset ? json::value(format_price(Price(*order.peg_offset), market)) : json::value()},
+      {"expiry_time_ms", order.expiry_time_ms != 0 ? json::value(order.expiry_time_ms) : json::value()}};
 }
 
 json::array describe_fills(const client::Outcome& outcome, const Markets& markets) {
@@ -178,6 +182,10 @@ Report describe_placed_order(const PlaceOrder& order, const client::OrderProgres
   const Market& market = markets.get_market(order.market);
   Report report = describe_terms(order, market);
   report.insert({{"size", format_size(order.size, market)}, {"filled_size", format_size(filled_size, market)}});
+  if (order.take_profit_price.value != 0)
+    report["take_profit_id"] = std::to_string(get_attached_order_id(order.client_order_id, TriggerType::take_profit));
+  if (order.stop_loss_price.value != 0)
+    report["stop_loss_id"] = std::to_string(get_attached_order_id(order.client_order_id, TriggerType::stop));
   add_order_outcome(report, find_cancel_reason(*progress.outcome, order.client_order_id), filled_size == order.size,
                     progress, markets);
   return report;

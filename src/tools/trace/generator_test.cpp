@@ -135,7 +135,7 @@ TEST(Generator, CascadeHasTheSameStateHashEverywhere) {
   const auto source = make_workload({Profile::cascade, 2'000, 20, 1, 10'000'000, {{0, 10'000}}}).value();
   const ReplayReport report = replay_source(*source, {}).value();
   EXPECT_GE(report.refusal_counts.size(), 2);
-  EXPECT_EQ(to_hex(report.state_hash), "1ca3b9baa900fe94b370e583d277f5452388a569cd6f8a7e0c181c237a0493aa");
+  EXPECT_EQ(to_hex(report.state_hash), "474375c086cfda64232bdec7e4a5adb99514760153192de3707e372e9ecdd800");
 }
 
 TEST(Generator, InvalidOptionsAreNamed) {

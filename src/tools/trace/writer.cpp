@@ -42,6 +42,7 @@ Result<std::string> format_action(uint32_t trader, const protocol::TradingAction
                        order.market);
   };
   if (const auto* order = std::get_if<protocol::PlaceOrder>(&action)) {
+    if (order->has_extension()) return make_error("a trace holds no pegged, expiring, attached or trailing orders");
     return fmt::format(R"({},"side":"{}","price":{},"size":{},"time_in_force":"{}","reduce_only":{}{})",
                        format_order("order", *order), get_name(order->side), order->price, order->size,
                        get_name(order->time_in_force), order->reduce_only, format_optional_fields(*order));

@@ -1,4 +1,5 @@
 #include "exchange/decimal.hpp"
+#include "gateway/order_request.hpp"
 #include "gateway/routes.hpp"
 
 namespace tuvalo::gateway {
@@ -131,6 +132,24 @@ ApiResult<> set_countdown(Services& services, const Parameters& parameters, cons
                         {{"symbol", market.parameters.name}, {"countdownTime", std::to_string(timeout_ms)}}, reply);
 }
 
+ApiResult<> set_maker_protection(Services& services, const Parameters& parameters, const Reply& reply) {
+  const Market& market = *TUVALO_TRY(services.account.get_markets()->require_symbol(parameters));
+  protocol::SetMakerProtection setting{market.id};
+  setting.window_ms = TUVALO_TRY(parameters.get_integer("windowMs", UINT32_MAX));
+  setting.max_fill_count = TUVALO_TRY(parameters.get_integer("maxFillCount", UINT16_MAX, 0));
+  if (parameters.find("maxQuantity")) setting.max_size = TUVALO_TRY(parse_quantity(parameters, market, "maxQuantity"));
+  if (setting.has_limit() != (setting.window_ms != 0)) {
+    return make_api_error(ErrorCode::invalid_parameter,
+                          "Send a 'windowMs' above 0 with 'maxQuantity' or 'maxFillCount', or 0 with neither.");
+  }
+  return execute_action(services.account, market.id, setting,
+                        {{"symbol", market.parameters.name},
+                         {"windowMs", setting.window_ms},
+                         {"maxQuantity", exchange::format_size(setting.max_size, market.parameters)},
+                         {"maxFillCount", setting.max_fill_count}},
+                        reply);
+}
+
 ApiResult<json::value> get_listen_key(Services& services, const Parameters& /*parameters*/) {
   return json::object{{"listenKey", services.streams.get_listen_key()}};
 }
@@ -187,6 +206,7 @@ void add_account_routes(Routes& routes) {
       {"POST /fapi/v1/marginType", {Access::signature, set_margin_type}},
       {"POST /fapi/v1/positionMargin", {Access::signature, transfer_margin}},
       {"POST /fapi/v1/countdownCancelAll", {Access::signature, set_countdown}},
+      {"POST /tuvalo/v1/makerProtection", {Access::signature, set_maker_protection}},
       {"POST /fapi/v1/listenKey", require_synchronization({Access::api_key, make_query_handler(get_listen_key)})},
       {"PUT /fapi/v1/listenKey", require_synchronization({Access::api_key, make_query_handler(get_listen_key)})},
       {"DELETE /fapi/v1/listenKey", {Access::api_key, make_query_handler(close_streams)}},

@@ -16,7 +16,8 @@ constexpr std::string_view common_names[] = {"timestamp", "signature", "recvWind
 
 constexpr std::pair<std::string_view, std::string_view> synonyms[] = {
     {"stopPrice", "triggerPrice"},         {"orderId", "algoId"}, {"newClientOrderId", "clientAlgoId"},
-    {"origClientOrderId", "clientAlgoId"}, {"symbol", "pair"},    {"orderIdList", "origClientOrderIdList"}};
+    {"origClientOrderId", "clientAlgoId"}, {"symbol", "pair"},    {"orderIdList", "origClientOrderIdList"},
+    {"activationPrice", "activatePrice"}};
 
 Names join_names(Names names, const Names& other_names) {
   names.insert(names.end(), other_names.begin(), other_names.end());
@@ -43,11 +44,14 @@ std::map<std::string_view, Names> list_names_by_route() {
                     "selfTradePreventionMode",
                     "algoType",
                     "workingType",
-                    "priceProtect"};
+                    "priceProtect",
+                    "goodTillDate"};
   const Names reference{"symbol", "orderId", "origClientOrderId", "algoId", "clientAlgoId"};
   const Names page{"symbol", "startTime", "endTime", "limit", "page"};
   const std::pair<Names, Names> groups[] = {
-      {{"POST /fapi/v1/order", "POST /fapi/v1/order/test", "POST /fapi/v1/algoOrder"}, terms},
+      {{"POST /fapi/v1/order", "POST /fapi/v1/order/test", "POST /fapi/v1/algoOrder"},
+       join_names(terms, {"callbackRate", "activationPrice", "activatePrice", "oraclePegOffset",
+                          "attachedTakeProfitPrice", "attachedStopLossPrice"})},
       {{"PUT /fapi/v1/order"}, join_names(terms, {"orderId", "origClientOrderId", "algoId"})},
       {{"GET /fapi/v1/order", "GET /fapi/v1/openOrder", "GET /fapi/v1/algoOrder"}, reference},
       {{"DELETE /fapi/v1/order", "DELETE /fapi/v1/algoOrder"}, join_names(reference, {"newOrderRespType"})},
@@ -81,6 +85,7 @@ std::map<std::string_view, Names> list_names_by_route() {
       {{"POST /fapi/v1/marginType"}, {"symbol", "marginType"}},
       {{"POST /fapi/v1/positionMargin"}, {"symbol", "amount", "type", "positionSide"}},
       {{"POST /fapi/v1/countdownCancelAll"}, {"symbol", "countdownTime", "scope"}},
+      {{"POST /tuvalo/v1/makerProtection"}, {"symbol", "windowMs", "maxQuantity", "maxFillCount"}},
       // An account has one listen key.
       {{"PUT /fapi/v1/listenKey", "DELETE /fapi/v1/listenKey"}, {"listenKey"}},
       {{"GET /tuvalo/v1/orders"}, {"limit"}},
@@ -129,8 +134,7 @@ bool is_redundant_option(const Parameters& parameters, ParameterNames names, std
 
 tl::unexpected<ApiError> make_unknown_parameter_error(std::string_view name, ParameterNames names) {
   // Binance defines these, for features that the chain lacks.
-  constexpr std::string_view unsupported_names[] = {"callbackRate", "activationPrice", "activatePrice",
-                                                    "goodTillDate", "icebergQty",      "modifyId"};
+  constexpr std::string_view unsupported_names[] = {"icebergQty", "modifyId"};
   if (contains_name(unsupported_names, name))
     return make_api_error(ErrorCode::unsupported, "Parameter '{}' is not supported.", name);
   return make_api_error(ErrorCode::unknown_parameter, "Unknown parameter '{:.64}'. This endpoint takes: {}.",

@@ -78,8 +78,9 @@ json::object describe_market(const Market& market) {
           {"baseAssetPrecision", parameters.lot.scale},
           {"quotePrecision", 6},
           {"filters", std::move(filters)},
-          {"orderTypes", {"LIMIT", "MARKET", "STOP", "STOP_MARKET", "TAKE_PROFIT", "TAKE_PROFIT_MARKET"}},
-          {"timeInForce", {"GTC", "IOC", "FOK", "GTX"}}};
+          {"orderTypes",
+           {"LIMIT", "MARKET", "STOP", "STOP_MARKET", "TAKE_PROFIT", "TAKE_PROFIT_MARKET", "TRAILING_STOP_MARKET"}},
+          {"timeInForce", {"GTC", "IOC", "FOK", "GTX", "GTD"}}};
 }
 
 json::object describe_premium_index(const Market& market, uint64_t now_ms) {

@@ -18,7 +18,8 @@ struct OrderRequest {
 // Both refuse a value that is off the grid or not positive.
 [[nodiscard]] ApiResult<protocol::Price> parse_price(const Parameters& parameters, std::string_view name,
                                                      const Market& market);
-[[nodiscard]] ApiResult<protocol::Size> parse_quantity(const Parameters& parameters, const Market& market);
+[[nodiscard]] ApiResult<protocol::Size> parse_quantity(const Parameters& parameters, const Market& market,
+                                                       std::string_view name = "quantity");
 [[nodiscard]] ApiResult<protocol::Side> parse_side(const Parameters& parameters);
 // Reads newOrderRespType.
 [[nodiscard]] ApiResult<ReplyStage> parse_reply_stage(const Parameters& parameters, ReplyStage fallback);

@@ -122,7 +122,12 @@ void refuse_duplicate(AccountService& account, LocalOrderId earlier_id, const Re
 // An acknowledgement of such an order would hide a refusal that the gateway can foresee.
 bool is_refusal_likely(const protocol::PlaceOrder& order, const protocol::MarketStatus& status) {
   if (status.state != protocol::MarketState::trading || status.is_mark_stale) return true;
-  if (order.trigger == protocol::TriggerType::none) return false;
+  if (order.has_attachments()) return true;
+  if (order.peg_offset) {
+    const protocol::Price price = status.oracle_price + *order.peg_offset;
+    return order.side == protocol::Side::buy ? price > order.price : price < order.price;
+  }
+  if (order.trigger_price.value == 0) return false;
   const bool fires_on_rise = (order.side == protocol::Side::buy) == (order.trigger == protocol::TriggerType::stop);
   return fires_on_rise ? status.oracle_price >= order.trigger_price : status.oracle_price <= order.trigger_price;
 }

@@ -286,8 +286,9 @@ void OrderStore::apply_event(const TradingEvent& event, const UpdateSaved& recor
   const auto on_triggered = [&](const OrderTriggeredEvent& triggered) {
     if (Order* order = touch_order(triggered.client_order_id, record)) {
       order->is_triggered = true;
-      // An order cannot be modified before it fires.
-      order->is_price_unknown = order->is_size_unknown = false;
+      // An order cannot be modified before it fires, but the chain resizes an attached one.
+      order->is_price_unknown = false;
+      order->is_size_unknown &= order->terms.is_attached;
       report_change(ChangeKind::triggered, *order);
     }
   };
@@ -317,7 +318,8 @@ void OrderStore::apply_trade(const Trade& new_trade, const UpdateSaved& record) 
   order->filled_notional += trade.notional;
   if (order->closes_position) order->terms.size = order->filled_size + fill.remaining_size;
   update_unknown_size(*order, fill.remaining_size);
-  if (fill.type == FillType::maker && std::exchange(order->is_price_unknown, false)) order->terms.price = fill.price;
+  if (fill.type == FillType::maker && !order->terms.peg_offset && std::exchange(order->is_price_unknown, false))
+    order->terms.price = fill.price;
   if (fill.remaining_size.value == 0) return end_order(*order, OrderStatus::filled, "", &trade);
   report_change(ChangeKind::traded, *order, &trade);
 }

@@ -93,7 +93,9 @@ void OrderStore::apply_record(const UpdatesMissed& record) {
     needs_reload_ = true;
     for (auto& [id, order] : orders_) {
       if (order.is_queued || (order.has_ended() && !order.is_acceptance_unknown)) continue;
-      order.is_price_unknown = order.is_size_unknown = order.can_rest();
+      order.is_price_unknown = order.can_rest();
+      // The size of an attached order follows the fills of its entry.
+      order.is_size_unknown = order.can_rest() || (order.terms.is_attached && order.awaits_trigger());
       order.remaining_size.reset();
       order.is_outage_acknowledged &= order.has_ended();
       if (!order.missed_after_height) order.missed_after_height = std::max(*delivered_height, order.snapshot_height);
@@ -238,7 +240,7 @@ void OrderStore::set_order_fills(Order& order, const HistoryRecovered::OrderFill
   const OrderStatus status = deduce_status(order, fills);
   if (status == OrderStatus::unknown) return;
   if (status == OrderStatus::filled) order.terms.size = fills.size;
-  if (fills.last_maker_price && std::exchange(order.is_price_unknown, false))
+  if (fills.last_maker_price && !order.terms.peg_offset && std::exchange(order.is_price_unknown, false))
     order.terms.price = *fills.last_maker_price;
   order.is_size_unknown = order.closes_position && status != OrderStatus::filled;
   order.has_recovered_fills = false;

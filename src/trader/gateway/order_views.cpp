@@ -8,12 +8,24 @@ using namespace protocol;
 
 const char* format_side(Side side) { return side == Side::buy ? "BUY" : "SELL"; }
 
-const char* format_time_in_force(TimeInForce time_in_force) {
-  return std::array{"GTC", "IOC", "FOK", "GTX"}.at(static_cast<size_t>(time_in_force));
+const char* format_time_in_force(const PlaceOrder& terms) {
+  if (terms.time_in_force == TimeInForce::gtc && terms.expiry_time_ms != 0) return "GTD";
+  return std::array{"GTC", "IOC", "FOK", "GTX"}.at(static_cast<size_t>(terms.time_in_force));
+}
+
+// In percent.
+std::string format_callback_rate(const PlaceOrder& terms) {
+  return exchange::format_multiple(terms.trailing_bps / 10, {1, 1});
+}
+
+// A trailing stop has none: its `trigger_price` is Binance's activation price.
+std::string format_trigger_price(const PlaceOrder& terms, const Market& market) {
+  return format_price(terms.trigger == TriggerType::trailing_stop ? Price(0) : terms.trigger_price, market);
 }
 
 const char* format_type(OrderType type, TriggerType trigger) {
   const bool is_market = type == OrderType::market;
+  if (trigger == TriggerType::trailing_stop) return "TRAILING_STOP_MARKET";
   if (trigger == TriggerType::stop) return is_market ? "STOP_MARKET" : "STOP";
   if (trigger == TriggerType::take_profit) return is_market ? "TAKE_PROFIT_MARKET" : "TAKE_PROFIT";
   return is_market ? "MARKET" : "LIMIT";
@@ -121,7 +133,7 @@ json::object describe_event_terms(const Order& order, const Market& market) {
   return {{"s", market.parameters.name},
           {"S", format_side(terms.side)},
           {"ps", "BOTH"},
-          {"f", format_time_in_force(terms.time_in_force)},
+          {"f", format_time_in_force(terms)},
           {"q", describe_size(order, market)},
           {"p", describe_price(order, market)},
           {"ap", describe_average_price(order, market)},
@@ -131,7 +143,7 @@ json::object describe_event_terms(const Order& order, const Market& market) {
           {"pP", false},
           {"V", "EXPIRE_MAKER"},
           {"pm", "NONE"},
-          {"gtd", 0},
+          {"gtd", terms.expiry_time_ms},
           {"T", order.update_time_ms},
           {"reason", order.reason}};
 }
@@ -147,7 +159,7 @@ json::object describe_algo_event(const Order& order, const Market& market) {
                  {"aq", describe_filled_size(order, market)},
                  {"z", describe_filled_size(order, market)},
                  {"rm", order.reason},
-                 {"tp", format_price(order.terms.trigger_price, market)}});
+                 {"tp", format_trigger_price(order.terms, market)}});
   return fields;
 }
 
@@ -159,7 +171,7 @@ json::object describe_trade_event(const OrderChange& change, const Market& marke
                  {"i", order.id},
                  {"o", order.forced_fill_type == FillType::liquidation ? "LIQUIDATION" : format_current_type(order)},
                  {"ot", format_type(order.terms.type, order.terms.trigger)},
-                 {"sp", format_price(order.terms.trigger_price, market)},
+                 {"sp", format_trigger_price(order.terms, market)},
                  {"x", format_execution_type(change)},
                  {"X", format_status(order)},
                  {"z", describe_filled_size(order, market)},
@@ -174,6 +186,8 @@ json::object describe_trade_event(const OrderChange& change, const Market& marke
                  {"si", 0},
                  {"ss", 0},
                  {"rp", format_money(trade.fill.realized_pnl)}});
+  if (order.terms.trigger == TriggerType::trailing_stop)
+    fields.insert({{"AP", format_price(order.terms.trigger_price, market)}, {"cr", format_callback_rate(order.terms)}});
   clear_unknown_terms(fields, order, {"o", "ot", "f", "sp", "R", "cp"});
   return fields;
 }
@@ -186,7 +200,7 @@ json::object describe_terms(const Order& order, const Market& market) {
   object.insert({{"symbol", market.parameters.name},
                  {"side", format_side(terms.side)},
                  {"positionSide", "BOTH"},
-                 {"timeInForce", format_time_in_force(terms.time_in_force)},
+                 {"timeInForce", format_time_in_force(terms)},
                  {"price", describe_price(order, market)},
                  {"executedQty", describe_filled_size(order, market)},
                  {"reduceOnly", terms.reduce_only},
@@ -195,8 +209,19 @@ json::object describe_terms(const Order& order, const Market& market) {
                  {"priceProtect", false},
                  {"priceMatch", "NONE"},
                  {"selfTradePreventionMode", "EXPIRE_MAKER"},
-                 {"goodTillDate", 0},
+                 {"goodTillDate", terms.expiry_time_ms},
                  {"updateTime", order.update_time_ms}});
+  if (terms.trigger == TriggerType::trailing_stop) {
+    object.insert({{"activatePrice", format_price(terms.trigger_price, market)},
+                   {"priceRate", format_callback_rate(terms)},
+                   {"callbackRate", format_callback_rate(terms)}});
+  }
+  if (terms.peg_offset) object["oraclePegOffset"] = format_price(Price(*terms.peg_offset), market);
+  for (const auto& [key, trigger, price] :
+       {std::tuple("takeProfitChainOrderId", TriggerType::take_profit, terms.take_profit_price),
+        std::tuple("stopLossChainOrderId", TriggerType::stop, terms.stop_loss_price)}) {
+    if (price.value != 0) object[key] = std::to_string(get_attached_order_id(terms.client_order_id, trigger));
+  }
   add_timeline(object, order, market);
   return object;
 }
@@ -211,7 +236,7 @@ json::object describe_order(const Order& order, const Market& market) {
                  {"status", format_status(order)},
                  {"type", format_current_type(order)},
                  {"origType", format_type(terms.type, terms.trigger)},
-                 {"stopPrice", format_price(terms.trigger_price, market)},
+                 {"stopPrice", format_trigger_price(terms, market)},
                  {"origQty", describe_size(order, market)},
                  {"cumQty", describe_filled_size(order, market)},
                  {"cumQuote", describe_filled_notional(order)},
@@ -229,7 +254,7 @@ json::object describe_algo_order(const Order& order, const Market& market) {
                  {"algoType", "CONDITIONAL"},
                  {"algoStatus", format_algo_status(order)},
                  {"orderType", format_type(terms.type, terms.trigger)},
-                 {"triggerPrice", format_price(terms.trigger_price, market)},
+                 {"triggerPrice", format_trigger_price(terms, market)},
                  {"quantity", describe_size(order, market)},
                  {"actualOrderId", order.is_triggered ? std::to_string(order.id) : ""},
                  {"actualQty", describe_filled_size(order, market)},

@@ -20,6 +20,7 @@ import {
   union,
 } from "../codec.js";
 import type { Codec, Infer } from "../codec.js";
+import { PlaceOrder, Side } from "./place-order.js";
 
 export const Decimal = struct({ mantissa: i64, scale: u8 });
 export type Decimal = Infer<typeof Decimal>;
@@ -80,24 +81,10 @@ export const MarketParameters: Codec<MarketParameters> = struct({
   ...plainMarketFields,
 });
 
-export const Side = enumeration("buy", "sell");
+export { PlaceOrder, Side };
 export const FillType = enumeration("maker", "taker", "liquidation", "auto_deleverage", "settlement");
 const MarginMode = enumeration("cross", "isolated");
 const orderReference = { clientOrderId: u64, market: u16 };
-
-export const PlaceOrder = struct({
-  ...orderReference,
-  side: Side,
-  price: i64,
-  size: i64,
-  timeInForce: enumeration("gtc", "ioc", "fok", "post_only"),
-  reduceOnly: bool,
-  type: enumeration("limit", "market"),
-  maxSlippageBps: u16,
-  trigger: enumeration("none", "stop", "take_profit"),
-  triggerPrice: i64,
-});
-export type PlaceOrder = Infer<typeof PlaceOrder>;
 
 const deadManScopes = ["except_protective", "all"] as const;
 type DeadManScope = (typeof deadManScopes)[number];
@@ -133,6 +120,7 @@ export const TradingAction = union({
   setMarginMode: struct({ market: u16, mode: MarginMode }),
   transferIsolatedMargin: struct({ market: u16, amount: i64 }),
   amendOrder: struct({ ...orderReference, price: option(i64), totalSize: option(i64) }),
+  setMakerProtection: struct({ market: u16, windowMs: u32, maxSize: i64, maxFillCount: u16 }),
 });
 export type TradingAction = Infer<typeof TradingAction>;
 
@@ -197,6 +185,10 @@ const TradingRefusal = enumeration(
   "liquidation_pending",
   "transfer_on_hold",
   "unknown_recipient",
+  "maker_protection_tripped",
+  "peg_limit",
+  "invalid_expiry",
+  "invalid_trailing_bps",
 );
 const ActionRefusal = enumeration(
   "expired",
@@ -239,6 +231,11 @@ const CancelReason = enumeration(
   "insufficient_collateral",
   "stale_oracle",
   "open_interest_cap",
+  "maker_protection",
+  "peg_limit",
+  "peg_crossed",
+  "good_till_date",
+  "linked_order",
 );
 
 export const TradingEvent = union({
@@ -272,6 +269,12 @@ export const TradingEvent = union({
   writeOff: struct({ amount: i64 }),
   marginSettings: struct({ market: u16, leverage: u16, mode: MarginMode, isolatedMargin: i64 }),
   transfer: struct({ amount: i64, fee: i64 }),
+  makerProtection: struct({
+    market: u16,
+    status: enumeration("active", "tripped", "removed"),
+    filledSize: i64,
+    fillCount: u16,
+  }),
 });
 export type TradingEvent = Infer<typeof TradingEvent>;
 

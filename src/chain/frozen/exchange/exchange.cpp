@@ -202,6 +202,8 @@ TradingResult Exchange::apply(AccountIndex account, const protocol::TradingActio
         if (!has_market(*state_, alternative.market)) return refuse(TradingRefusal::unknown_market);
         if constexpr (std::is_same_v<Action, protocol::PlaceOrder>) {
           return apply_action(*state_, account, alternative, keeps_hashed_ids);
+        } else if constexpr (std::is_same_v<Action, protocol::SetMakerProtection>) {
+          return refuse(TradingRefusal::invalid_order_type);  // exists_in_version_3() rejects it earlier.
         } else {
           return apply_action(*state_, account, alternative);
         }

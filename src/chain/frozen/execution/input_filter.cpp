@@ -15,7 +15,7 @@ constexpr size_t field_count = (boost::pfr::tuple_size_v<Types> + ...);
 static_assert(field_count<Action, Expiry, Register, AccountAction, StreamPosition, AuthorizeKey, RevokeKey, Withdraw> ==
               18);
 static_assert(field_count<PlaceOrder, CancelOrder, ModifyOrder, AmendOrder, CancelAll, SetDeadManSwitch, SetLeverage,
-                          SetMarginMode, TransferIsolatedMargin> == 32);
+                          SetMarginMode, TransferIsolatedMargin> == 38);
 static_assert(field_count<OracleReport, Deposit, OperatorRequest, ValidatorDescriptor, MarketParameters, MarginTier,
                           ChainParameters, SetMarketState, ChangeMarket> == 49);
 
