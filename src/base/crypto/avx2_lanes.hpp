@@ -23,7 +23,6 @@ namespace tuvalo::crypto::avx2 {
 
 inline constexpr size_t lane_count = 4;
 inline constexpr size_t min_used_lane_count = 4;
-inline constexpr size_t min_table_lane_count = 2;
 inline constexpr bool has_signed_low_products = true;
 
 using Lanes [[gnu::vector_size(32)]] = uint64_t;

@@ -49,7 +49,7 @@ std::vector<Signature> sign_digests(std::span<const SigningInput> inputs) {
     secrets[i] = inputs[i].key->get_even_secret();
     nonces[i] = derive_nonce(secrets[i], inputs[i]);
   }
-  const std::vector<secp256k1_pubkey> points = choose_backend(inputs.size()).compute_generator_multiples(nonces);
+  const std::vector<secp256k1_pubkey> points = get_widest_backend().compute_generator_multiples(nonces);
   std::vector<Signature> signatures(inputs.size());
   for (size_t i = 0; i < inputs.size(); ++i)
     signatures[i] = finish_signature(secrets[i], nonces[i], points[i], inputs[i]);

@@ -63,15 +63,15 @@ const CurveBackend* ifma::find_backend() { return nullptr; }
 const CurveBackend* avx2::find_backend() { return nullptr; }
 #endif
 
-const CurveBackend* find_vector_backend() {
+const CurveBackend& get_widest_backend() {
   const CurveBackend* backend = ifma::find_backend();
-  return backend != nullptr ? backend : avx2::find_backend();
+  if (backend == nullptr) backend = avx2::find_backend();
+  return backend != nullptr ? *backend : get_library_backend();
 }
 
 const CurveBackend& choose_backend(size_t input_count) {
-  const CurveBackend* vector_backend = find_vector_backend();
-  return vector_backend != nullptr && input_count >= vector_backend->get_min_input_count() ? *vector_backend
-                                                                                           : get_library_backend();
+  const CurveBackend& widest = get_widest_backend();
+  return input_count >= widest.get_min_input_count() ? widest : get_library_backend();
 }
 
 }  // namespace tuvalo::crypto

@@ -35,9 +35,10 @@ const CurveBackend* find_backend();
 namespace avx2 {
 const CurveBackend* find_backend();
 }
-// The first of those that is not null.
-const CurveBackend* find_vector_backend();
-// The fastest for `input_count` inputs.
+// The first of those that is not null, or else the library's. For any number of inputs, it is the fastest at
+// compute_generator_multiples() and verify_signatures().
+const CurveBackend& get_widest_backend();
+// The fastest at the other functions for `input_count` inputs.
 const CurveBackend& choose_backend(size_t input_count);
 
 }  // namespace tuvalo::crypto

@@ -15,9 +15,8 @@
 namespace tuvalo::crypto::ifma {
 
 inline constexpr size_t lane_count = 8;
-// With fewer lanes in use libsecp256k1 is faster: in general, and for signatures of keys that have a table.
+// With fewer lanes in use libsecp256k1 is faster, unless the base point has a table.
 inline constexpr size_t min_used_lane_count = 2;
-inline constexpr size_t min_table_lane_count = 1;
 inline constexpr bool has_signed_low_products = false;
 
 using Lanes [[gnu::vector_size(64)]] = uint64_t;

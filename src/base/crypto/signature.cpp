@@ -20,10 +20,8 @@ bool verify_signature(const PublicKey& public_key, const Hash& digest, const Sig
   return verify_signatures(std::array{SignedDigest{public_key, digest, signature}}).front();
 }
 
-// With the table of a frequent key, a vector backend can be the faster one even for a single input.
 std::vector<bool> verify_signatures(std::span<const SignedDigest> inputs) {
-  const CurveBackend* vector_backend = inputs.empty() ? nullptr : find_vector_backend();
-  return (vector_backend != nullptr ? *vector_backend : get_library_backend()).verify_signatures(inputs);
+  return inputs.empty() ? std::vector<bool>() : get_widest_backend().verify_signatures(inputs);
 }
 
 }  // namespace tuvalo::crypto

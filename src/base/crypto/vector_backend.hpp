@@ -44,6 +44,10 @@ inline Hash compute_challenge(const SignedDigest& input) {
 
 inline size_t get_group_count(size_t input_count) { return (input_count + lane_count - 1) / lane_count; }
 
+inline size_t count_used_lanes(size_t input_count, size_t group) {
+  return std::min(input_count - group * lane_count, lane_count);
+}
+
 inline bool has_lane(LaneMask mask, size_t index) { return (mask >> index % lane_count & 1) != 0; }
 
 template <class Value>
@@ -164,7 +168,7 @@ TUVALO_VECTOR inline KeyProduct multiply_negated_keys(std::span<const PlannedInp
     const BaseTable* table = group[lane].key_table.get();
     if (bases.empty() || bases.back().table != table) bases.push_back({table, LaneMask(all_lanes << lane)});
   }
-  return {add_base_multiple(make_infinity(), challenge, {bases.data(), bases.size()}), all_lanes};
+  return {add_base_multiple(make_infinity(), challenge, {bases.data(), bases.size()}, group.size()), all_lanes};
 }
 
 class VectorBackend final : public CurveBackend {
@@ -208,7 +212,7 @@ class VectorBackend final : public CurveBackend {
     std::vector<Scalar> scalar_groups = load_elements(scalars, &SecretKey::bytes);
     std::vector<Point> products(scalar_groups.size());
     for (size_t group = 0; group < products.size(); ++group) {
-      products[group] = add_base_multiple(make_infinity(), scalar_groups[group], generator_);
+      products[group] = add_base_multiple(make_infinity(), scalar_groups[group], generator_, count_used_lanes(scalars.size(), group));
     }
     wipe_values(scalar_groups);
 
@@ -226,7 +230,7 @@ class VectorBackend final : public CurveBackend {
     for (size_t i = 0; i < points.size(); ++i) set_point_lane(point_groups[i / lane_count], i % lane_count, points[i]);
     std::vector<Point> sums(point_groups.size());
     for (size_t group = 0; group < sums.size(); ++group) {
-      sums[group] = add_base_multiple(make_point(point_groups[group]), scalar_groups[group], generator_);
+      sums[group] = add_base_multiple(make_point(point_groups[group]), scalar_groups[group], generator_, count_used_lanes(scalars.size(), group));
     }
     wipe_values(scalar_groups);
 
@@ -243,7 +247,6 @@ class VectorBackend final : public CurveBackend {
     const std::vector<PlannedInput> plan = plan_verification(inputs);
     size_t library_count = std::ranges::count(plan, BaseTablePtr(), &PlannedInput::key_table) % lane_count;
     if (library_count >= min_used_lane_count) library_count = 0;
-    if (plan.size() - library_count < min_table_lane_count) library_count = plan.size();
     std::vector<bool> verdicts(inputs.size());
     for (const PlannedInput& entry : std::span(plan).first(library_count)) {
       verdicts[entry.input - inputs.data()] = get_library_backend().verify_signatures({entry.input, 1}).front();
@@ -267,11 +270,11 @@ class VectorBackend final : public CurveBackend {
     std::vector<Point> sums(nonces.size());
     std::vector<LaneMask> valid_keys(nonces.size());
     for (size_t group = 0; group < sums.size(); ++group) {
-      const auto rest = plan.subspan(group * lane_count);
+      const auto members = plan.subspan(group * lane_count, count_used_lanes(plan.size(), group));
       const KeyProduct product =
-          multiply_negated_keys(rest.first(std::min(rest.size(), lane_count)), challenges[group]);
+          multiply_negated_keys(members, challenges[group]);
       valid_keys[group] = product.is_key_valid;
-      sums[group] = add_base_multiple(product.point, responses[group], generator_);
+      sums[group] = add_base_multiple(product.point, responses[group], generator_, members.size());
     }
 
     const std::vector<NormalizedPoint> normalized = normalize_points(sums);

@@ -3,6 +3,7 @@
 // infinity are no special cases. No branch or address depends on a point or a scalar.
 #pragma once
 
+#include <algorithm>
 #include <span>
 
 #include "crypto/vector_field.hpp"
@@ -142,21 +143,78 @@ struct LaneBase {
   LaneMask lanes = all_lanes;
 };
 
-// point + scalar * B, where a lane's B is that of the last of `bases` that names the lane. The bases are public.
-TUVALO_VECTOR inline Point add_base_multiple(const Point& point, const Scalar& scalar,
-                                             std::span<const LaneBase> bases) {
+// Takes the multiples of the `lanes` from `window`, and keeps the other lanes of `term`.
+TUVALO_VECTOR_INLINE void load_multiples(AffinePoint& term, LaneMask lanes, const BaseWindow& window, Lanes magnitude) {
+  term = {select_element(lanes, permute_elements(window, &AffinePoint::x, magnitude - 1), term.x),
+          select_element(lanes, permute_elements(window, &AffinePoint::y, magnitude - 1), term.y)};
+}
+
+// `term` holds the multiples for the magnitudes of `digit`.
+TUVALO_VECTOR_INLINE Point add_digit_multiple(const Point& sum, AffinePoint term, const Digit& digit) {
+  term.y = negate_lanes(digit.is_negative, term.y);
+  return select_point(compare_lanes(digit.magnitude, Lanes{}), sum, add_points(sum, term));
+}
+
+// Each lane of the result is the lane of `value` at get_source_lane(lane), which must be public.
+TUVALO_VECTOR_INLINE Element shuffle_element(const Element& value, const auto& get_source_lane) {
+  Element result{};
+  for (size_t i = 0; i < limb_count; ++i) {
+    for (size_t lane = 0; lane < lane_count; ++lane) result.limbs[i][lane] = value.limbs[i][get_source_lane(lane)];
+  }
+  return result;
+}
+
+// The product of `table`'s base and the `scalar_lane` of `scalars`, in every lane. The lanes share that scalar's windows.
+TUVALO_VECTOR inline Point multiply_base_across_lanes(const BaseTable& table, const Scalar& scalars,
+                                                      size_t scalar_lane) {
+  const Scalar scalar = shuffle_element(scalars, [=](size_t /*lane*/) { return scalar_lane; });
+  Point sum = make_infinity();
+  for (size_t first_window = 0; first_window < window_count; first_window += lane_count) {
+    Digit digits{};
+    AffinePoint term{};
+    for (size_t window = first_window; window < std::min(first_window + lane_count, window_count); ++window) {
+      const auto lane_mask = LaneMask(1U << (window - first_window));
+      const Digit digit = get_digit(scalar, window);
+      digits.magnitude = select_lanes(lane_mask, digit.magnitude, digits.magnitude);
+      digits.is_negative |= digit.is_negative & lane_mask;
+      load_multiples(term, lane_mask, table[window], digit.magnitude);
+    }
+    sum = add_digit_multiple(sum, term, digits);
+  }
+  for (size_t distance = 1; distance < lane_count; distance *= 2) {
+    const auto get_partner_lane = [=](size_t lane) { return lane ^ distance; };
+    sum = add_points(sum, Point{shuffle_element(sum.x, get_partner_lane), shuffle_element(sum.y, get_partner_lane),
+                                shuffle_element(sum.z, get_partner_lane)});
+  }
+  return sum;
+}
+
+// Up to this many scalars take fewer additions one after the other, each across all lanes, than side by side.
+inline constexpr size_t max_sequential_scalar_count = lane_count / 4 + 1;
+
+// point + scalar * B in the first `used_lane_count` lanes, where a lane's B is that of the last of `bases` that names
+// the lane. The bases are public.
+TUVALO_VECTOR inline Point add_base_multiple(const Point& point, const Scalar& scalar, std::span<const LaneBase> bases,
+                                             size_t used_lane_count) {
+  if (used_lane_count <= max_sequential_scalar_count) {
+    Point products = make_infinity();
+    for (size_t lane = 0; lane < used_lane_count; ++lane) {
+      const auto lane_mask = LaneMask(1U << lane);
+      const auto base = std::find_if(bases.rbegin(), bases.rend(),
+                                     [=](const LaneBase& candidate) { return (candidate.lanes & lane_mask) != 0; });
+      products = select_point(lane_mask, multiply_base_across_lanes(*base->table, scalar, lane), products);
+    }
+    return add_points(point, products);
+  }
   Point sum = point;
   for (size_t window = 0; window < window_count; ++window) {
     const Digit digit = get_digit(scalar, window);
     AffinePoint term{};
     for (const LaneBase& base : bases) {
-      const BaseWindow& multiples = (*base.table)[window];
       if (window + 1 < window_count) prefetch_window((*base.table)[window + 1]);
-      term = {select_element(base.lanes, permute_elements(multiples, &AffinePoint::x, digit.magnitude - 1), term.x),
-              select_element(base.lanes, permute_elements(multiples, &AffinePoint::y, digit.magnitude - 1), term.y)};
+      load_multiples(term, base.lanes, (*base.table)[window], digit.magnitude);
     }
-    term.y = negate_lanes(digit.is_negative, term.y);
-    sum = select_point(compare_lanes(digit.magnitude, Lanes{}), sum, add_points(sum, term));
+    sum = add_digit_multiple(sum, term, digit);
   }
   return sum;
 }

@@ -1,5 +1,7 @@
 #include "promises/promise_signer.hpp"
 
+#include "crypto/batch_signing.hpp"
+
 namespace tuvalo::promises {
 
 void PromiseDraft::add_orders(RequesterId requester, std::span<const PromisedBundle> orders) {
@@ -23,7 +25,7 @@ std::vector<PromiseReply> PromiseDraft::sign_promise(const protocol::ChainId& ch
   }
   const crypto::MerkleTree tree(std::move(group_roots));
   const protocol::Promise promise{reservation_->slot.epoch, reservation_->slot.round, number_, tree.get_root()};
-  const protocol::Signature signature = reservation_->key.sign(compute_signing_hash(chain_id, promise));
+  const protocol::Signature signature = crypto::sign_digests(std::array{crypto::SigningInput{&reservation_->key, compute_signing_hash(chain_id, promise)}}).front();
   for (size_t index = 0; index < replies_.size(); ++index) {
     replies_[index].preconfirmation.promise = {promise, signature};
     replies_[index].preconfirmation.group_path = tree.get_path(index);
