@@ -219,3 +219,11 @@ At 150,000 the validators still mostly wait: 11 ms for lanes, 4 for the proposal
   The largest function, `exchange::apply_action`, has about 6% of the time.
 - **A client's profile is flat.** With 11 clients and 25,000 orders/s on one loaded machine, in one run: 12% of the samples were in `send`, 11% in verifying promises, 10% in `epoll_wait`, 3% in signing
   and 2% in sealing. All but the last two follow the packet count, so the next gain is in fewer packets, and not in faster code.
+
+## Set 6: questions
+
+One machine cannot show what a packet costs on a tunnelled link, nor how hosts that lose their vCPUs react. With switches that change every 2 s:
+
+1. Does a client that asks the second leader only after a delay, or that defers its envelopes, get a lower p99 from its fewer packets?
+2. Do three batches per block in place of five or more shorten a block?
+3. Do threads that poll for 300 µs before they sleep, or a lower priority for execution and verification, shorten a promise?
