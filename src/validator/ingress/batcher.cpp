@@ -11,8 +11,12 @@ namespace tuvalo::ingress {
 constexpr size_t full_item_count = 512;
 static_assert(full_item_count + crypto::max_bundle_slot_count <= protocol::max_batch_order_count);
 constexpr size_t max_batch_count_without_verdict = 2048;
-// A batch covers two thirds of the time to the cutoff, so at most four batch intervals.
+// A large batch covers two thirds of the time to the cutoff, so at most four batch intervals.
 constexpr int max_lookahead_interval_count = 6;
+// A batch costs every validator a packet, a report and a dozen table entries. With fewer orders, that exceeds what an
+// early start on its bytes and checks saves (journal/decisions/block-costs.md).
+constexpr size_t large_batch_order_count = 96;
+constexpr Duration small_batch_interval = 24ms;
 
 const SealedBatch::Bundle* SealedBatch::find_bundle(size_t index) const {
   const auto found = std::ranges::upper_bound(bundles_, index, {}, &Bundle::end_index);
@@ -33,16 +37,30 @@ void Batcher::add(const crypto::PlainBundlePtr& plain, SessionId session) {
 
 bool Batcher::is_full() const { return open_order_count_ + open_bundles_.size() >= full_item_count; }
 
+void Batcher::on_cutoff_announced(Instant now) {
+  if (cutoff_time_ < now - batch_interval_) cutoff_time_ = now;
+}
+
+Instant Batcher::compute_small_batch_deadline() const {
+  // One more batch takes the promised orders that reached this validator after the cutoff.
+  if (cutoff_time_ <= seal_time_ && seal_time_ < cutoff_time_ + batch_interval_) return seal_time_ + batch_interval_;
+  const Duration interval = std::max(batch_interval_, small_batch_interval);
+  return cutoff_time_ > seal_time_ && cutoff_time_ <= seal_time_ + interval * 5 / 4 ? cutoff_time_
+                                                                                    : seal_time_ + interval;
+}
+
+Instant Batcher::compute_large_batch_deadline() const {
+  if (cutoff_time_ <= seal_time_) return seal_time_ + batch_interval_;
+  if (cutoff_time_ <= seal_time_ + 2 * batch_interval_) return cutoff_time_;
+  const Instant horizon = std::min(cutoff_time_, seal_time_ + max_lookahead_interval_count * batch_interval_);
+  return seal_time_ + (horizon - seal_time_) * 2 / 3;
+}
+
 std::optional<Instant> Batcher::get_deadline() const {
   if (open_bundles_.empty()) return std::nullopt;
-  Instant deadline = cutoff_time_;
-  if (cutoff_time_ <= seal_time_) {
-    deadline = seal_time_ + batch_interval_;
-  } else if (cutoff_time_ > seal_time_ + 2 * batch_interval_) {
-    const Instant horizon = std::min(cutoff_time_, seal_time_ + max_lookahead_interval_count * batch_interval_);
-    deadline = seal_time_ + (horizon - seal_time_) * 2 / 3;
-  }
-  return std::max(deadline, seal_time_ + min_interval_);
+  const bool is_large = open_order_count_ >= large_batch_order_count;
+  return std::max(is_large ? compute_large_batch_deadline() : compute_small_batch_deadline(),
+                  seal_time_ + min_interval_);
 }
 
 OutgoingBatch Batcher::seal(Instant now, const execution::EpochKey& key) {

@@ -46,9 +46,11 @@ class Batcher {
   // Flow control's bound, which also holds at the cutoff.
   void set_min_interval(Duration interval) { min_interval_ = interval; }
   // A batch is due at `time`, when the next leader starts to wait for it. Earlier ones are further apart, since no
-  // block waits for them. They get shorter toward `time`, so that few of the block's orders are then still to be
-  // verified.
+  // block waits for them. Large ones get shorter toward `time`, so that few of the block's orders are then still to be
+  // sent and verified.
   void set_cutoff_time(Instant time) { cutoff_time_ = time; }
+  // A leader has had its cutoff. If that is later than set_cutoff_time() said, another batch is due.
+  void on_cutoff_announced(Instant now);
 
   // Requires !is_full().
   void add(const crypto::PlainBundlePtr& plain, SessionId session);
@@ -67,6 +69,9 @@ class Batcher {
   void erase_finished();
 
  private:
+  Instant compute_small_batch_deadline() const;
+  Instant compute_large_batch_deadline() const;
+
   Duration batch_interval_;
   Duration min_interval_{};
   Instant cutoff_time_ = Instant::min();

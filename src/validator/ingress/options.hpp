@@ -8,7 +8,7 @@ namespace tuvalo::ingress {
 
 struct Options {
   net::Address address;
-  // A batch is sealed at once if the previous one is at least this old, and otherwise when it is.
+  // The least time between two batches, unless the second is full or ends at a cutoff.
   Duration batch_interval = 2ms;
   size_t max_connection_count = 65'536;
   size_t max_login_count = 2'000'000;

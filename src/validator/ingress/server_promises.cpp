@@ -247,6 +247,8 @@ void Server::send_preconfirmation(SessionId id, protocol::Preconfirmation precon
 void Server::set_open_slot(const promises::Slot& slot) {
   open_slot_ = slot;
   forwarder_.set_open_slot(slot);
+  batcher_.on_cutoff_announced(get_now());
+  seal_batch_when_due();
   const bool is_pushing = !open_slot_recipients_.empty();
   open_slot_recipients_.merge(std::exchange(open_slot_subscribers_, {}));
   if (!is_pushing) push_next_open_slots();

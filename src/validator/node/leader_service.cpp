@@ -23,8 +23,9 @@ constexpr Duration max_early_cutoff_round_trip = 80ms;
 // The wait for promised orders after the cutoff (journal/decisions/finality.md).
 constexpr Duration max_cutoff_wait = 10ms;
 constexpr Duration batch_sealing_time = 700us;
-// The next leader carries a promised order that has been in no lane for this long, ahead of its cutoff.
-constexpr Duration carry_age = 25ms;
+// The next leader carries a promised order that has been in no lane for this long, ahead of its cutoff. An ingress
+// holds a small batch for up to 30 ms.
+constexpr Duration carry_age = 35ms;
 constexpr Duration build_retry_interval = 4ms;
 constexpr size_t recent_block_count = 8;
 
