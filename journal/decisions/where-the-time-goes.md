@@ -227,3 +227,5 @@ One machine cannot show what a packet costs on a tunnelled link, nor how hosts t
 1. Does a client that asks the second leader only after a delay, or that defers its envelopes, get a lower p99 from its fewer packets?
 2. Do three batches per block in place of five or more shorten a block?
 3. Do threads that poll for 300 µs before they sleep, or a lower priority for execution and verification, shorten a promise?
+
+Set 7 asks the same of what set 6 left open: batches that wait by their size, deferred envelopes and two sets of priorities. It adds shorter packet intervals, an earlier hedge and fewer verdict reports.
