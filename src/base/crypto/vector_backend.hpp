@@ -212,7 +212,8 @@ class VectorBackend final : public CurveBackend {
     std::vector<Scalar> scalar_groups = load_elements(scalars, &SecretKey::bytes);
     std::vector<Point> products(scalar_groups.size());
     for (size_t group = 0; group < products.size(); ++group) {
-      products[group] = add_base_multiple(make_infinity(), scalar_groups[group], generator_, count_used_lanes(scalars.size(), group));
+      products[group] =
+          add_base_multiple(make_infinity(), scalar_groups[group], generator_, count_used_lanes(scalars.size(), group));
     }
     wipe_values(scalar_groups);
 
@@ -230,7 +231,8 @@ class VectorBackend final : public CurveBackend {
     for (size_t i = 0; i < points.size(); ++i) set_point_lane(point_groups[i / lane_count], i % lane_count, points[i]);
     std::vector<Point> sums(point_groups.size());
     for (size_t group = 0; group < sums.size(); ++group) {
-      sums[group] = add_base_multiple(make_point(point_groups[group]), scalar_groups[group], generator_, count_used_lanes(scalars.size(), group));
+      sums[group] = add_base_multiple(make_point(point_groups[group]), scalar_groups[group], generator_,
+                                      count_used_lanes(scalars.size(), group));
     }
     wipe_values(scalar_groups);
 
@@ -271,8 +273,7 @@ class VectorBackend final : public CurveBackend {
     std::vector<LaneMask> valid_keys(nonces.size());
     for (size_t group = 0; group < sums.size(); ++group) {
       const auto members = plan.subspan(group * lane_count, count_used_lanes(plan.size(), group));
-      const KeyProduct product =
-          multiply_negated_keys(members, challenges[group]);
+      const KeyProduct product = multiply_negated_keys(members, challenges[group]);
       valid_keys[group] = product.is_key_valid;
       sums[group] = add_base_multiple(product.point, responses[group], generator_, members.size());
     }

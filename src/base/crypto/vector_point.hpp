@@ -164,7 +164,8 @@ TUVALO_VECTOR_INLINE Element shuffle_element(const Element& value, const auto& g
   return result;
 }
 
-// The product of `table`'s base and the `scalar_lane` of `scalars`, in every lane. The lanes share that scalar's windows.
+// The product of `table`'s base and the `scalar_lane` of `scalars`, in every lane. The lanes share that scalar's
+// windows.
 TUVALO_VECTOR inline Point multiply_base_across_lanes(const BaseTable& table, const Scalar& scalars,
                                                       size_t scalar_lane) {
   const Scalar scalar = shuffle_element(scalars, [=](size_t /*lane*/) { return scalar_lane; });

@@ -58,7 +58,7 @@ Instant Batcher::compute_large_batch_deadline() const {
 
 std::optional<Instant> Batcher::get_deadline() const {
   if (open_bundles_.empty()) return std::nullopt;
-  const bool is_large = open_order_count_ >= large_batch_order_count;
+  const bool is_large = is_rationed_ || open_order_count_ >= large_batch_order_count;
   return std::max(is_large ? compute_large_batch_deadline() : compute_small_batch_deadline(),
                   seal_time_ + min_interval_);
 }

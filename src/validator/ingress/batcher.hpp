@@ -45,6 +45,8 @@ class Batcher {
 
   // Flow control's bound, which also holds at the cutoff.
   void set_min_interval(Duration interval) { min_interval_ = interval; }
+  // Flow control paces a rationed lane by the delay of its batches, so then no small batch is held back.
+  void set_rationed(bool is_rationed) { is_rationed_ = is_rationed; }
   // A batch is due at `time`, when the next leader starts to wait for it. Earlier ones are further apart, since no
   // block waits for them. Large ones get shorter toward `time`, so that few of the block's orders are then still to be
   // sent and verified.
@@ -74,6 +76,7 @@ class Batcher {
 
   Duration batch_interval_;
   Duration min_interval_{};
+  bool is_rationed_ = false;
   Instant cutoff_time_ = Instant::min();
   Instant seal_time_ = Instant::min();
   BatchToken last_token_;

@@ -50,6 +50,12 @@ TEST_F(BatcherTest, OneSmallBatchEndsAtTheCutoffAndOneFollowsIt) {
   EXPECT_THAT(list_seal_times(small_order_count, 5), testing::ElementsAre(24, 50, 53, 77, 101));
 }
 
+TEST_F(BatcherTest, ARationedLaneHoldsNoSmallBatchBack) {
+  batcher_.set_cutoff_time(start_time + 48ms);
+  batcher_.set_rationed(true);
+  EXPECT_THAT(list_seal_times(1, 3), testing::ElementsAre(12, 24, 36));
+}
+
 TEST_F(BatcherTest, SmallBatchesLeaveWhileNoCutoffIsKnown) {
   batcher_.set_cutoff_time(Instant::max());
   EXPECT_THAT(list_seal_times(small_order_count, 2), testing::ElementsAre(24, 48));

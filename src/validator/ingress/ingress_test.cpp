@@ -30,7 +30,7 @@ TEST_F(IngressTest, SealsTheFirstBatchAtOnceAndTheNextAtTheInterval) {
   EXPECT_THAT(validator.batch_sizes, ElementsAre(1));
   trader.submit(trader.sign());
   trader.submit(trader.sign());
-  chain.loop.run_for(1800us);
+  chain.loop.run_for(23800us);
   EXPECT_THAT(validator.batch_sizes, ElementsAre(1));
   chain.loop.run_for(200us);
   EXPECT_THAT(validator.batch_sizes, ElementsAre(1, 2));
@@ -54,6 +54,8 @@ TEST_F(IngressTest, SplitsABurstIntoBatchesThatOneRelayForwardsQuickly) {
   trader.log_in();
   trader.submit(trader.sign(), 600);
   chain.loop.run_for(10ms);
+  EXPECT_THAT(validator.batch_sizes, ElementsAre(256, 256));
+  chain.loop.run_for(20ms);
   EXPECT_THAT(validator.batch_sizes, ElementsAre(256, 256, 88));
 }
 

@@ -91,6 +91,7 @@ void Server::set_grant(const flow::Grant& grant, protocol::Height ordered_height
   credits_.set_grant(grant);
   expiry_window_.ordered_height = ordered_height;
   batcher_.set_min_interval(grant.min_batch_interval);
+  batcher_.set_rationed(grant.bottleneck.has_value());
   forwarder_.set_hedging(!grant.bottleneck && !grant.is_network_busy);
 }
 

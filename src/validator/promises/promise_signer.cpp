@@ -25,7 +25,10 @@ std::vector<PromiseReply> PromiseDraft::sign_promise(const protocol::ChainId& ch
   }
   const crypto::MerkleTree tree(std::move(group_roots));
   const protocol::Promise promise{reservation_->slot.epoch, reservation_->slot.round, number_, tree.get_root()};
-  const protocol::Signature signature = crypto::sign_digests(std::array{crypto::SigningInput{&reservation_->key, compute_signing_hash(chain_id, promise)}}).front();
+  const protocol::Signature signature =
+      crypto::sign_digests(
+          std::array{crypto::SigningInput{&reservation_->key, compute_signing_hash(chain_id, promise)}})
+          .front();
   for (size_t index = 0; index < replies_.size(); ++index) {
     replies_[index].preconfirmation.promise = {promise, signature};
     replies_[index].preconfirmation.group_path = tree.get_path(index);
