@@ -83,6 +83,22 @@ TEST_F(StatementTest, RebuildsEveryNoteAtAnyBucketSize) {
   }
 }
 
+TEST_F(StatementTest, PassesEachEntryOnceAndKeepsTheLastOfEachEpoch) {
+  std::vector<protocol::Note> notes;
+  const UpdateOptions options{.on_entry = [&](uint64_t index, const Entry& entry) {
+    EXPECT_EQ(index, notes.size());
+    notes.push_back(entry.note);
+  }};
+  Statement statement;
+  require_value(update(statement, {}, options));
+  chain.add_block({{&account, &account}});
+  observer.poll_upstream();
+  require_value(update(statement, {}, options));
+  EXPECT_EQ(notes, account.notes);
+  EXPECT_EQ(statement.entry_count, notes.size());
+  EXPECT_EQ(statement.entries.size(), 3);
+}
+
 TEST_F(StatementTest, AWrongKeyGivesAnEmptyStatementAndAWrongChainAnError) {
   Statement statement;
   api::ApiClient client = connect_directly(*observer.api);
