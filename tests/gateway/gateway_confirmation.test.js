@@ -1,4 +1,4 @@
-// A new gateway whose own validator is near, while those that must confirm its account are unreachable or distant.
+// A new gateway of a busy account, whose validators are unreachable but for one, or all distant.
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import net from "node:net";
@@ -22,38 +22,46 @@ async function startDelayingRelay(context, port) {
   context.after(() => server.close());
 }
 
-test("K13: a gateway waits for its account's confirmation, which a busy account's updates overtake", async (context) => {
-  const devnet = await Devnet.start("--traders", 1, "--markets", 1, "--observers", 0, "--proof-profile", "none");
+test("K13: a new gateway loads a busy account from one validator, and from distant ones", async (context) => {
+  const devnet = await Devnet.start("--traders", 2, "--markets", 1, "--observers", 0, "--proof-profile", "none");
   context.after(() => devnet.stop());
-  const trader = await connectTrader(context, devnet, await readKeys(devnet, 0), { promisePath: "light" });
-  const order = await makeOrder(trader, "buy", { timeInForce: "ioc" });
-  const ports = [];
-  for (const { index, client_address: address } of (await devnet.readNodes()).validators.slice(1)) {
-    ports.push(Number(address.split(":")[1]));
-    await devnet.runCommand("down", "--validator", index);
-    await devnet.runCommand("start", "--validator", index, "--set", `listen.client=${HIDDEN_HOST}:${ports.at(-1)}`);
-  }
-
-  const gateway = new Gateway(JSON.parse(await devnet.runCommand("gateway", "--trader", 0)));
-  const symbol = "BTCUSDC";
-  const replies = await Promise.all([
-    gateway.call("GET", "/fapi/v1/openOrders"),
-    gateway.call("GET", "/fapi/v1/allOrders", { symbol }),
-    gateway.call("GET", "/fapi/v1/userTrades", { symbol }),
-    gateway.call("GET", "/fapi/v2/balance"),
-    gateway.call("GET", "/fapi/v1/order", { symbol, origClientOrderId: "earlier" }),
-    gateway.call("DELETE", "/fapi/v1/order", { symbol, origClientOrderId: "earlier" }),
-    gateway.call("POST", "/fapi/v1/order", { symbol, side: "BUY", type: "MARKET", quantity: "0.001" }),
-  ]);
-  for (const reply of replies) assert.equal(reply.code, -1001, JSON.stringify(replies));
-
-  const timer = setInterval(() => trader.placeOrder({ ...order, clientOrderId: allocateClientOrderId() }), 20);
-  try {
-    for (const port of ports) await startDelayingRelay(context, port);
-    await waitUntil("the account is loaded", async () =>
-      Array.isArray(await gateway.call("GET", "/fapi/v1/openOrders")),
+  const { validators } = await devnet.readNodes();
+  const getPort = ({ client_address: address }) => Number(address.split(":")[1]);
+  const hideValidator = async (validator) => {
+    await devnet.runCommand("down", "--validator", validator.index);
+    await devnet.runCommand(
+      "start",
+      "--validator",
+      validator.index,
+      "--set",
+      `listen.client=${HIDDEN_HOST}:${getPort(validator)}`,
     );
-  } finally {
-    clearInterval(timer);
-  }
+  };
+  // Until the account is loaded the answer is -1001, and never a list without the order.
+  const checkNewGateway = async (traderIndex) => {
+    const trader = await connectTrader(context, devnet, await readKeys(devnet, traderIndex), { promisePath: "light" });
+    const restingOrder = await makeOrder(trader, "buy");
+    await trader.placeOrder(restingOrder).waitUntilFinal();
+    const order = await makeOrder(trader, "buy", { timeInForce: "ioc" });
+    const timer = setInterval(() => trader.placeOrder({ ...order, clientOrderId: allocateClientOrderId() }), 20);
+    try {
+      const gateway = new Gateway(JSON.parse(await devnet.runCommand("gateway", "--trader", traderIndex)));
+      const orders = await waitUntil("the account is loaded", async () => {
+        const reply = await gateway.call("GET", "/fapi/v1/openOrders");
+        return reply.code !== -1001 && reply;
+      });
+      assert.deepEqual(
+        orders.map(({ chainOrderId }) => chainOrderId),
+        [String(restingOrder.clientOrderId)],
+      );
+    } finally {
+      clearInterval(timer);
+    }
+  };
+
+  for (const validator of validators.slice(1)) await hideValidator(validator);
+  await checkNewGateway(0);
+  await hideValidator(validators[0]);
+  for (const validator of validators) await startDelayingRelay(context, getPort(validator));
+  await checkNewGateway(1);
 });

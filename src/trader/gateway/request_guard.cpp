@@ -26,8 +26,9 @@ std::optional<std::string_view> remove_signature(std::string_view& fields) {
 using MacContext = std::unique_ptr<EVP_MAC_CTX, decltype(&EVP_MAC_CTX_free)>;
 
 MacContext create_hmac_context() {
-  const std::unique_ptr<EVP_MAC, decltype(&EVP_MAC_free)> mac(EVP_MAC_fetch(nullptr, "HMAC", nullptr), EVP_MAC_free);
-  MacContext context(EVP_MAC_CTX_new(mac.get()), EVP_MAC_CTX_free);
+  const std::unique_ptr<EVP_MAC, decltype(&EVP_MAC_free)> hmac(EVP_MAC_fetch(nullptr, "HMAC", nullptr), EVP_MAC_free);
+  TUVALO_ASSERT(hmac && EVP_MAC_is_a(hmac.get(), "HMAC") == 1);
+  MacContext context(EVP_MAC_CTX_new(hmac.get()), EVP_MAC_CTX_free);
   std::string digest_name = "SHA256";
   const OSSL_PARAM parameters[] = {OSSL_PARAM_construct_utf8_string(OSSL_MAC_PARAM_DIGEST, digest_name.data(), 0),
                                    OSSL_PARAM_construct_end()};

@@ -3,6 +3,8 @@
 #include <gtest/gtest.h>
 #include <openssl/evp.h>
 
+#include <future>
+
 namespace tuvalo::gateway {
 namespace {
 
@@ -10,7 +12,9 @@ TEST(RequestGuardDeathTest, FailedHmacDoesNotAcceptSignatureOfZeros) {
   const net::HttpRequest request{.raw_query = "a=1&signature=" + std::string(64, '0')};
   const auto check_without_provider = [&] {
     EVP_set_default_properties(nullptr, "provider=absent");
-    return check_signature(request, {"key", "secret"}).has_value();
+    // Each thread looks up the algorithm once.
+    return std::async(std::launch::async, [&] { return check_signature(request, {"key", "secret"}).has_value(); })
+        .get();
   };
   EXPECT_FALSE(check_signature(request, {"key", "secret"}));
   EXPECT_DEATH(check_without_provider(), "HMAC");
