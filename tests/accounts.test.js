@@ -1,6 +1,6 @@
 // Sub-accounts, transfers, keys and fee tiers on a devnet: through the terminal, the SDK, the gateway and the statement.
 import assert from "node:assert/strict";
-import { readFile, writeFile } from "node:fs/promises";
+import { copyFile, readFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 
@@ -15,6 +15,7 @@ import {
   writeKeyFile,
 } from "../sdk/typescript/test/support.js";
 import { GatewayDevnet } from "./gateway/gateway_devnet.js";
+import { SharedGateway } from "./gateway/shared_gateway.js";
 import { runTuvalo, runTuvaloToExit, waitUntil } from "./harness/devnet.js";
 import { fetchJson } from "./harness/observations.js";
 
@@ -57,6 +58,7 @@ before(async () => {
 after(() => chain.stop());
 
 test("the terminal funds a sub-account, which the SDK derives too and the statement shows", async (context) => {
+  await assertFailure(0, "balance --sub-account 1", /unknown_account/);
   await assertFailure(0, "transfer 500 --to-sub-account 1", /unknown_recipient\. Its owner must first run/);
   await assertSuccess(0, "key register --sub-account 1");
   const keys = deriveSubAccount(await readKeys(devnet, 0), 1);
@@ -125,6 +127,16 @@ test("a read-only key lists keys and open orders and signs nothing, and a revoca
   const { openOrders, keys } = await reader.readAccount();
   assert.deepEqual([openOrders.length, keys.map(({ role }) => role)], [1, ["read_only"]]);
 
+  const server = await SharedGateway.create(devnet);
+  await copyFile(path, server.getKeyPath("reader"));
+  await server.start();
+  context.after(() => server.stop());
+  const gateway = await server.connectTo("reader");
+  assert.equal((await gateway.call("GET", "/fapi/v1/openOrders")).length, 1);
+  assert.equal((await gateway.call("GET", "/fapi/v2/account")).canTrade, false);
+  assert.equal((await gateway.call("GET", "/tuvalo/v1/keys"))[0].publicKey, publicKey);
+  assert.equal((await gateway.call("POST", "/fapi/v1/leverage", { symbol: "BTCUSDC", leverage: 2 })).code, -2015);
+
   await assertSuccess(1, `key revoke --public-key ${publicKey} --cancel-orders`);
   assert.deepEqual((await chain.runTerminal(1, "order list")).orders, []);
   assert.deepEqual((await chain.runTerminal(1, "key list")).keys, []);
@@ -163,6 +175,7 @@ test("voted fee tiers pay a rebate, and the gateway reports it with the rates an
   const rates = await callGateway("v1/commissionRate", { symbol: "BTCUSDC" });
   assert.deepEqual([Number(rates.makerCommissionRate), Number(rates.takerCommissionRate)], [-0.0001, 0.0003]);
   assert.equal((await callGateway("v2/account")).feeTier, 1);
+  assert.equal((await callGateway("v1/accountConfig")).canTrade, true);
 
   const maker = await connectTrader(context, devnet, await readKeys(devnet, 2));
   const { rollingVolume } = await maker.readAccountSummary();

@@ -31,3 +31,17 @@ would publish that account's id. The share is cut from the payout after it is ro
 
 The property test draws tiers for every market, skips days, and checks each rebate against its taker's fee. Three planted bugs of the model show that it notices a volume that never
 expires, a rebate from a liquidation, and a missing hold of a transfer.
+
+The promise test runs its gaps, pauses and settlements again with transfers in place of withdrawals and with rebates of 399 ppm against fees of 400.
+
+## Cost
+
+`tuvalo replay` on the outside corpus (200,020 events, no tiers) gives the same 6,191 and 7,004 fills. Instructions in `Exchange::apply` for `normal`, by callgrind, since wall times on the shared machine varied by 60%:
+
+| Build | Instructions |
+|---|---|
+| Release 0.5.0 | 182.9 million |
+| Before this change | 224.2 million |
+| With it | 223.9 million |
+
+The gap to release 0.5.0 is older. 41 million of the instructions are in `UsedIds::add_run`, the B-tree that ended [X55](../bugs/x55-client-order-ids-stall-a-block.md).

@@ -88,6 +88,7 @@ TEST_F(InheritedBankruptcy, BadDebtGatesWithdrawalsUntilRepaid) {
   EXPECT_THAT(finish_block<WriteOffEvent>(), testing::ElementsAre(WriteOffEvent{to_usd(400)}));
   EXPECT_EQ(exchange.get_balance(flat), to_usd(50));
   EXPECT_EQ(describe(exchange.withdraw(flat, to_usd(50))), "withdrawals_gated");
+  EXPECT_EQ(describe(exchange.transfer(flat, exchange.add_account(), to_usd(50))), "withdrawals_gated");
   add_to_fund(to_usd(400));
   EXPECT_EQ(describe(exchange.withdraw(flat, to_usd(50))), "ok");
 }

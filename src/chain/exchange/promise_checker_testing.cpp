@@ -100,6 +100,7 @@ Result<> check_isolation(const Step& step, AccountIndex account) {
   if (!select_events<MarginSettingsEvent>(step.events, account).empty()) return {};
   Money min_cash = get_cross_cash(step.before.accounts[account]);
   for (const WithdrawalEvent& event : select_events<WithdrawalEvent>(step.events, account)) min_cash += event.amount;
+  for (const TransferEvent& event : select_events<TransferEvent>(step.events, account)) min_cash += event.amount;
   for (const FundingEvent& event : select_events<FundingEvent>(step.events, account)) {
     if (step.before.get_position(account, event.market).mode == MarginMode::cross) min_cash += event.amount;
   }
@@ -114,7 +115,7 @@ Result<> check_isolation(const Step& step, AccountIndex account) {
     const int64_t opened =
         std::clamp<int64_t>(fill.position_size.value * (fill.side == Side::buy ? 1 : -1), 0, fill.size.value);
     if (opened > 0)
-      min_cash -= fill.fee + compute_value(market, high, opened) / position.leverage +
+      min_cash -= std::max(fill.fee, Money(0)) + compute_value(market, high, opened) / position.leverage +
                   compute_value(market, std::max(fill.price - low, high - fill.price), opened) + 1;
   }
   if (get_cross_cash(step.after.accounts[account]) < min_cash)
@@ -226,7 +227,8 @@ CoalitionChecker::CoalitionChecker(const Observation& start) : coalitions_(start
 Result<> CoalitionChecker::check_step(const Step& step) {
   for (auto entry = step.events.begin(); entry != step.events.end(); ++entry) {
     const auto& [account, event] = *entry;
-    if (std::holds_alternative<DepositEvent>(event) || std::holds_alternative<WithdrawalEvent>(event))
+    if (std::holds_alternative<DepositEvent>(event) || std::holds_alternative<WithdrawalEvent>(event) ||
+        std::holds_alternative<TransferEvent>(event))
       net_deposits_[account] += *get_cash_change(event);
     if (std::holds_alternative<WriteOffEvent>(event) && first_payment_.empty()) first_payment_ = "a write-off";
     const auto* fill = std::get_if<FillEvent>(&event);

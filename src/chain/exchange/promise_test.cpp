@@ -21,9 +21,15 @@ constexpr MarketId market_count = 3;
 
 class Scenario : private TestVenue {
  public:
-  explicit Scenario(uint64_t seed) : random_(seed), has_state_changes_(seed % 2 == 1) {
+  // With `has_transfers`, money leaves an account for another instead of the chain, and makers earn rebates.
+  Scenario(uint64_t seed, bool has_transfers)
+      : random_(seed), has_state_changes_(seed % 2 == 1), has_transfers_(has_transfers) {
+    std::vector<FeeTier> fee_tiers;
+    if (has_transfers) fee_tiers = {{Money(0), -100, 450}, {to_usd(50'000), -399, 400}};
     for (MarketId market = 0; market < market_count; ++market) {
-      add_market({.name = fmt::format("M{}", market), .insurance_budget = to_usd(seed % 4 < 2 ? 1'000'000 : 0)},
+      add_market({.name = fmt::format("M{}", market),
+                  .insurance_budget = to_usd(seed % 4 < 2 ? 1'000'000 : 0),
+                  .fee_tiers = fee_tiers},
                  10'000);
     }
     for (AccountIndex account = 0; account < account_count; ++account) {
@@ -130,6 +136,10 @@ class Scenario : private TestVenue {
     const int64_t kind = draw(0, 99);
     if (view.equity < to_usd(1'000) && kind < 50)
       return run_step([&] { std::ignore = exchange.deposit(account, to_usd(10'000)); });
+    if (kind < 8 && has_transfers_) {
+      const auto recipient = static_cast<AccountIndex>((account + draw(1, account_count - 1)) % account_count);
+      return run_step([&] { std::ignore = exchange.transfer(account, recipient, amount); });
+    }
     if (kind < 8) return run_step([&] { std::ignore = exchange.withdraw(account, amount); });
     if (kind < 14)
       return apply_action(account, TransferIsolatedMargin{market, draw_chance(50) ? amount : -to_usd(draw(1, 20'000))});
@@ -153,18 +163,19 @@ class Scenario : private TestVenue {
 
   std::mt19937_64 random_;
   bool has_state_changes_;
+  bool has_transfers_;
   std::optional<PromiseChecker> checker_;
   std::set<std::string> violations_;
 };
 
 // Returns each broken promise with its first seed. Most scenarios end after the gap of their first block.
-std::map<std::string, uint64_t> search_scenarios(uint64_t long_scenario_count) {
+std::map<std::string, uint64_t> search_scenarios(uint64_t long_scenario_count, bool has_transfers = false) {
   constexpr uint64_t long_scenario_interval = 41;
   constexpr int long_block_count = 40;
   std::map<std::string, uint64_t> violations;
   for (uint64_t seed = 0; seed < long_scenario_count * long_scenario_interval; ++seed) {
     const int block_count = seed % long_scenario_interval == 0 ? long_block_count : 1;
-    for (const std::string& violation : Scenario(seed).find_violations(block_count))
+    for (const std::string& violation : Scenario(seed, has_transfers).find_violations(block_count))
       violations.emplace(violation, seed);
   }
   return violations;
@@ -172,6 +183,10 @@ std::map<std::string, uint64_t> search_scenarios(uint64_t long_scenario_count) {
 
 TEST(Promises, HoldThroughGapsPausesAndSettlements) {
   EXPECT_THAT(search_scenarios(get_property_seed_count(100)), testing::IsEmpty());
+}
+
+TEST(Promises, HoldWithTransfersAndRebates) {
+  EXPECT_THAT(search_scenarios(get_property_seed_count(50), /*has_transfers=*/true), testing::IsEmpty());
 }
 
 TEST(Promises, NoCoalitionGainsFromTheFund) {

@@ -12,6 +12,7 @@ struct AccountQuery {
   const Markets& markets;
   const Market* market = nullptr;  // The one that the request names, if any.
   uint64_t now_ms = 0;
+  crypto::PublicKey own_key{};
 };
 
 Route make_account_route(std::function<json::value(const AccountQuery&)> describe, bool requires_symbol = false) {
@@ -21,10 +22,10 @@ Route make_account_route(std::function<json::value(const AccountQuery&)> describ
     if (requires_symbol) TUVALO_TRY(services.account.get_markets()->require_symbol(parameters));
     services.account.read_account([=, &services](const ApiResult<AccountViewPtr>& view) {
       if (!view) return reply(tl::unexpected(view.error()));
-      services.query_runner.post(
-          [=, markets = services.account.get_markets(), now_ms = services.account.get_time_ms()] {
-            reply(describe({**view, *markets, *markets->find_symbol(parameters), now_ms}));
-          });
+      services.query_runner.post([=, markets = services.account.get_markets(), now_ms = services.account.get_time_ms(),
+                                  key = services.account.get_public_key()] {
+        reply(describe({**view, *markets, *markets->find_symbol(parameters), now_ms, key}));
+      });
     });
     return {};
   };
@@ -72,12 +73,23 @@ json::value describe_commission_rates(const AccountQuery& query) {
 }
 
 // Binance has one tier for all markets, so `feeTier` is the highest of any.
-json::object add_fee_tier(json::object account, const AccountQuery& query) {
+json::object add_tier_and_role(json::object account, const AccountQuery& query) {
   size_t tier = 0;
   for (const Market& market : query.markets.get_all())
     tier = std::max(tier, market.parameters.count_reached_fee_tiers(query.view.rolling_volume));
   account["feeTier"] = tier;
+  const auto own_key = std::ranges::find(query.view.keys, query.own_key, &protocol::AuthorizedKey::key);
+  account["canTrade"] = own_key == query.view.keys.end() || own_key->role == protocol::KeyRole::trade;
   return account;
+}
+
+json::value list_keys(const AccountQuery& query) {
+  json::array rows;
+  for (const auto& [key, expiry_time_ms, role] : query.view.keys) {
+    rows.push_back(json::object{
+        {"publicKey", to_hex(key)}, {"canTrade", role == protocol::KeyRole::trade}, {"expiryTime", expiry_time_ms}});
+  }
+  return rows;
 }
 
 // For a mode of Binance that is always off here. Turning it off succeeds.
@@ -186,7 +198,7 @@ void add_account_routes(Routes& routes) {
     add_route("balance",
               [](const AccountQuery& query) { return json::array(1, describe_balance(query.view, query.now_ms)); });
     add_route("account", [=](const AccountQuery& query) {
-      json::object account = add_fee_tier(describe_account(query.view, query.now_ms), query);
+      json::object account = add_tier_and_role(describe_account(query.view, query.now_ms), query);
       account["positions"] = list_positions(query, includes_unused);
       return account;
     });
@@ -194,8 +206,9 @@ void add_account_routes(Routes& routes) {
   routes.insert({
       {"GET /fapi/v1/symbolConfig", make_account_route(list_symbol_settings)},
       {"GET /fapi/v1/commissionRate", make_account_route(describe_commission_rates, /*requires_symbol=*/true)},
-      {"GET /fapi/v1/accountConfig",
-       make_account_route([](const AccountQuery& query) { return add_fee_tier(describe_account_settings(), query); })},
+      {"GET /fapi/v1/accountConfig", make_account_route([](const AccountQuery& query) {
+         return add_tier_and_role(describe_account_settings(), query);
+       })},
       {"GET /fapi/v1/positionSide/dual",
        {Access::signature, make_constant_handler(json::object{{"dualSidePosition", false}})}},
       {"GET /fapi/v1/multiAssetsMargin",
@@ -211,6 +224,7 @@ void add_account_routes(Routes& routes) {
       {"PUT /fapi/v1/listenKey", require_synchronization({Access::api_key, make_query_handler(get_listen_key)})},
       {"DELETE /fapi/v1/listenKey", {Access::api_key, make_query_handler(close_streams)}},
       {"POST /tuvalo/v1/acknowledgeOutage", {Access::signature, make_query_handler(acknowledge_outage)}},
+      {"GET /tuvalo/v1/keys", make_account_route(list_keys)},
       {"GET /tuvalo/v1/barrier", {Access::signature, wait_for_barrier}},
   });
 }

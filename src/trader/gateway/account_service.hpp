@@ -140,6 +140,8 @@ class AccountService final : private AccountListener {
   // Each of these calls `on_done` once its condition holds, or with an error after the request timeout.
   // The order is no longer pending, and no reload is about to say more about it.
   void wait_for_outcome(LocalOrderId id, CompletionHandler on_done);
+  // Requires that open() has succeeded.
+  const crypto::PublicKey& get_public_key() const { return key_->get_public_key(); }
   // The store is as current as the chain's status. Fails at once while the key is not authorized.
   void wait_until_synchronized(CompletionHandler on_done);
   // Also, no order whose record was lost can still execute, so one that the store lacks does not exist.

@@ -215,8 +215,8 @@ json::object describe_balance(const AccountView& account, uint64_t now_ms) {
 }
 
 json::object describe_account_settings() {
-  return {{"canTrade", true},           {"canDeposit", true}, {"canWithdraw", false}, {"dualSidePosition", false},
-          {"multiAssetsMargin", false}, {"tradeGroupId", -1}, {"updateTime", 0}};
+  return {{"canDeposit", true},         {"canWithdraw", false}, {"dualSidePosition", false},
+          {"multiAssetsMargin", false}, {"tradeGroupId", -1},   {"updateTime", 0}};
 }
 
 json::object describe_account(const AccountView& account, uint64_t now_ms) {
