@@ -36,7 +36,7 @@ TradingResult add_net_deposit(State& state, Money amount) {
   return {};
 }
 
-void charge_actions(State& state, Account& owner, uint32_t action_count) {
+[[gnu::always_inline]] inline void charge_actions(State& state, Account& owner, uint32_t action_count) {
   BlockWork& work = state.get_block_work(owner);
   // The first action of a block values the account's positions.
   work.total += action_count + (work.total == 0 ? owner.open_position_count / positions_per_work_unit : 0);

@@ -172,15 +172,34 @@ class OrderBooks {
     OrderIndex last = no_index;
   };
 
-  // For prefetching: the level that an order would join, or null if finding it would take a search. It reads no page.
-  const Level* find_cached_level(MarketId market, Side side, int64_t price) const {
+  // What an insert reads, in the order of its dependent loads. Each function reads only what the previous one loaded.
+  void prefetch_book(MarketId market, Side side, int64_t price) const {
+    const BookSide& book = books_[market][side];
+    prefetch_line(&book.best_key);
+    prefetch_line(&book.cache[get_cache_slot(get_directory_key(get_sign(side) * price))]);
+  }
+  void prefetch_directory(MarketId market, Side side, int64_t price) const {
+    const int64_t key = get_sign(side) * price;
+    const CachedDirectory& cached = books_[market][side].cache[get_cache_slot(get_directory_key(key))];
+    if (cached.key != get_directory_key(key)) return;
+    prefetch_line(&directories_[cached.index].occupied);
+    prefetch_line(&directories_[cached.index].pages[get_page_slot(key)]);
+  }
+  // Returns the level that an order would join, or null if it has no page or finding it would take a search.
+  const Level* prefetch_level(MarketId market, Side side, int64_t price) const {
     const int64_t key = get_sign(side) * price;
     const CachedDirectory& cached = books_[market][side].fixed.cache[get_cache_slot(get_directory_key(key))];
     if (cached.key != get_directory_key(key)) return nullptr;
     const Directory& directory = directories_[cached.index];
     if ((directory.occupied >> get_page_slot(key) & 1) == 0) return nullptr;
-    return &pages_[directory.pages[get_page_slot(key)]].levels[get_level_slot(key)];
+    const Page& page = pages_[directory.pages[get_page_slot(key)]];
+    prefetch_line(&page.occupied);
+    prefetch_line(&page.levels[get_level_slot(key)]);
+    return &page.levels[get_level_slot(key)];
   }
+  // Loads the memory that the next `count` inserts will reuse.
+  void prefetch_free_orders(size_t count) const { orders_.prefetch_free(count); }
+  uint32_t get_page_count() const { return pages_.get_count(); }
   // These prefetch what remove() writes, without and with the order's slot in the table.
   void prefetch_neighbors(const Order& order) const;
   void prefetch_removal(const Order& order) const {

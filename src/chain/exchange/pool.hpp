@@ -1,6 +1,7 @@
 // Storage addressed by 32-bit index. It grows in chunks, so growth never copies an element and never stalls a block.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <span>
 #include <vector>
@@ -53,6 +54,12 @@ class Pool {
   }
 
   void release(uint32_t index) { free_indexes_.push_back(index); }
+
+  // Loads the released elements that the next `count` allocations return.
+  void prefetch_free(size_t count) const {
+    for (const uint32_t index : std::span(free_indexes_).last(std::min(count, free_indexes_.size())))
+      prefetch_line(&(*this)[index]);
+  }
 
  private:
   static constexpr uint32_t chunk_size = 256;

@@ -8,63 +8,91 @@ namespace {
 // An account with a stale valuation reads all of its positions. Those with many are market makers, and already cached.
 constexpr size_t max_prefetched_positions = 6;
 
-// Smaller books stay in the cache, and looking up their levels twice only costs time.
-constexpr uint32_t min_orders_to_prefetch_levels = 1 << 15;
+// Smaller books stay in the cache, and looking up their orders and levels twice only costs time.
+constexpr uint32_t min_prefetched_page_count = 512;
+constexpr uint32_t min_prefetched_order_count = 1 << 13;
 
-using Levels = boost::container::static_vector<const OrderBooks::Level*, prefetch_batch_size>;
+struct Placement {
+  const Account* account;
+  const protocol::PlaceOrder* order;
+};
+using Placements = boost::container::static_vector<Placement, prefetch_batch_size>;
 
-struct Target {
+// A cancel or a modify.
+struct Removal {
   const Account* account;
   size_t key_hash;
   MarketId market;
 };
+using Removals = boost::container::static_vector<Removal, prefetch_batch_size>;
 
-// Placements fill `targets` from the front, and cancels and modifies from the back.
-struct Batch {
-  std::array<Target, prefetch_batch_size> targets;
-  size_t placement_end = 0;
-  size_t removal_begin = prefetch_batch_size;
-
-  std::span<const Target> get_placements() const { return std::span(targets).first(placement_end); }
-  std::span<const Target> get_removals() const { return std::span(targets).subspan(removal_begin); }
-};
-
-void collect_targets(const State& state, std::span<const PendingAction> actions, Batch& batch) {
+Placements prefetch_accounts(const State& state, std::span<const PendingAction> actions) {
+  Placements placements(prefetch_batch_size, boost::container::default_init);
+  size_t count = 0;
   for (const auto& [account, action] : actions) {
     if (account >= state.accounts.get_count()) continue;
     const Account* owner = &state.accounts[account];
     prefetch_objects(std::span(owner, 1));
-    ClientOrderId client_order_id = 0;
-    MarketId market = 0;
-    const auto read_target = [&](const auto* order_action) {
-      if (order_action == nullptr) return false;
-      client_order_id = order_action->client_order_id;
-      market = order_action->market;
-      return true;
-    };
-    if (!read_target(std::get_if<protocol::PlaceOrder>(action)) &&
-        !read_target(std::get_if<protocol::CancelOrder>(action)) &&
-        !read_target(std::get_if<protocol::ModifyOrder>(action))) {
-      continue;
-    }
-    const Target target{owner, state.books.compute_hash({account, client_order_id}), market};
-    state.books.prefetch_slot(target.key_hash);
-    // The kind of an action is unpredictable, so the target is written to both ends and only one of them advances.
-    const auto is_placement = static_cast<size_t>(std::holds_alternative<protocol::PlaceOrder>(*action));
-    batch.targets[batch.placement_end] = target;
-    batch.targets[batch.removal_begin - 1] = target;
-    batch.placement_end += is_placement;
-    batch.removal_begin -= 1 - is_placement;
+    // The kind of an action is unpredictable, so each is written and only a placement is kept.
+    placements[count] = {owner, std::get_if<protocol::PlaceOrder>(action)};
+    count += static_cast<size_t>(placements[count].order != nullptr);
   }
+  placements.resize(count);
+  return placements;
 }
 
-void prefetch_levels(const State& state, std::span<const PendingAction> actions, Levels& levels) {
-  for (const PendingAction& pending : actions) {
-    const auto* order = std::get_if<protocol::PlaceOrder>(pending.action);
-    if (order == nullptr || order->market >= state.markets.size() || order->price.value <= 0) continue;
-    if (const auto* level = state.books.find_cached_level(order->market, order->side, order->price.value)) {
-      prefetch_line(levels.emplace_back(level));
-    }
+// Loads each action's slot of the order table.
+Removals prefetch_slots(const State& state, std::span<const PendingAction> actions) {
+  Removals removals;
+  for (const auto& [account, action] : actions) {
+    if (account >= state.accounts.get_count()) continue;
+    const auto prefetch_slot = [&, index = account](const auto* target, bool is_removal) {
+      if (target == nullptr) return false;
+      const size_t key_hash = state.books.compute_hash({index, target->client_order_id});
+      state.books.prefetch_slot(key_hash);
+      if (is_removal) removals.push_back({&state.accounts[index], key_hash, target->market});
+      return true;
+    };
+    if (!prefetch_slot(std::get_if<protocol::PlaceOrder>(action), false) &&
+        !prefetch_slot(std::get_if<protocol::CancelOrder>(action), true))
+      prefetch_slot(std::get_if<protocol::ModifyOrder>(action), true);
+  }
+  return removals;
+}
+
+// Each loop reads only what an earlier one has prefetched.
+void prefetch_books(const State& state, std::span<const PendingAction> actions, Placements placements) {
+  const OrderBooks& books = state.books;
+  const auto is_unpriced = [&](const Placement& placement) {
+    return placement.order->market >= state.markets.size() || placement.order->price.value <= 0;
+  };
+  placements.erase(std::remove_if(placements.begin(), placements.end(), is_unpriced), placements.end());
+  for (const auto& [account, order] : placements) books.prefetch_book(order->market, order->side, order->price.value);
+  const Removals removals = prefetch_slots(state, actions);
+
+  for (const auto& [account, order] : placements) {
+    books.prefetch_directory(order->market, order->side, order->price.value);
+    prefetch_positions(*account, order->market);
+  }
+  books.prefetch_free_orders(placements.size());
+  boost::container::static_vector<const Order*, prefetch_batch_size> orders;
+  for (const Removal& removal : removals) {
+    const OrderIndex index = books.find_probable_order(removal.key_hash);
+    prefetch_positions(*removal.account, removal.market);
+    if (index != no_index) prefetch_line(orders.emplace_back(&books[index]));
+  }
+
+  boost::container::static_vector<const OrderBooks::Level*, prefetch_batch_size> levels;
+  for (const auto& [account, order] : placements) {
+    if (const auto* level = books.prefetch_level(order->market, order->side, order->price.value)) levels.push_back(level);
+  }
+  for (const Order* order : orders) books.prefetch_neighbors(*order);
+  for (const auto& [account, order] : placements) {
+    const Position* position = account->positions.find(order->market);
+    if (position != nullptr && position->plain_orders.count > 0) prefetch_line(&books[position->plain_orders.first]);
+  }
+  for (const OrderBooks::Level* level : levels) {
+    if (level->last != no_index) prefetch_line(&books[level->last]);
   }
 }
 
@@ -95,29 +123,15 @@ void prefetch_views(const State& state, std::span<const AccountIndex> accounts) 
 
 void prefetch_actions(const State& state, std::span<const PendingAction> actions) {
   actions = actions.first(std::min(actions.size(), prefetch_batch_size));
-  Batch batch;
-  collect_targets(state, actions, batch);
-  Levels levels;
-  if (state.books.get_order_count() >= min_orders_to_prefetch_levels) prefetch_levels(state, actions, levels);
-  boost::container::static_vector<const Order*, prefetch_batch_size> orders;
-  for (const Target& target : batch.get_removals()) {
-    const OrderIndex index = state.books.find_probable_order(target.key_hash);
-    prefetch_positions(*target.account, target.market);
-    if (index == no_index) continue;
-    orders.push_back(&state.books[index]);
-    prefetch_line(orders.back());
+  const Placements placements = prefetch_accounts(state, actions);
+  if (state.books.get_page_count() >= min_prefetched_page_count ||
+      state.books.get_order_count() >= min_prefetched_order_count) {
+    prefetch_books(state, actions, placements);
+  } else {
+    for (const auto& [account, order] : placements) prefetch_positions(*account, order->market);
   }
-  for (const Target& target : batch.get_placements()) prefetch_positions(*target.account, target.market);
-  for (const OrderBooks::Level* level : levels) {
-    if (level->last != no_index) prefetch_line(&state.books[level->last]);
-  }
-  for (const Order* order : orders) state.books.prefetch_neighbors(*order);
-  for (const Target& target : batch.get_placements()) {
-    const Position* position = target.account->positions.find(target.market);
-    if (position != nullptr && position->plain_orders.count > 0) {
-      prefetch_line(&state.books[position->plain_orders.first]);
-    }
-  }
+  for (const Placement& placement : placements) placement.account->used_ids.prefetch_headers();
+  for (const auto& [account, order] : placements) account->used_ids.prefetch_runs(order->client_order_id);
 }
 
 void SweepPrefetcher::prefetch_next_levels(const Order& best) {

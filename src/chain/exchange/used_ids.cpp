@@ -38,10 +38,7 @@ UsedIds::UsedIds(const UsedIds& other)
       insert_count_(other.insert_count_) {}
 
 void UsedIds::push_run(const IdRun& run) {
-  if (highest_run_) {
-    auto& lower_runs = get_lower_ids().runs;
-    lower_runs.emplace_hint(lower_runs.end(), highest_run_->last, *highest_run_);
-  }
+  if (highest_run_) get_lower_ids().runs.append_run(*highest_run_);
   highest_run_ = run;
 }
 
@@ -51,19 +48,20 @@ void UsedIds::add_run(protocol::ClientOrderId id) {
     if (highest_run_ && highest_run_->last + 1 == id) return highest_run_->append_run(run);
     return push_run(run);
   }
-  auto& lower_runs = get_lower_ids().runs;
-  auto next = id == 0 ? lower_runs.begin() : lower_runs.lower_bound(id - 1);
-  if (next != lower_runs.end() && next->first < id) {
-    next->second.append_run(run);
-    run = next->second;
-    next = lower_runs.erase(next);
+  IdRunList& lower_runs = get_lower_ids().runs;
+  IdRunList::Cursor next = lower_runs.find_lower_bound(id == 0 ? 0 : id - 1);
+  if (!lower_runs.is_end(next) && lower_runs[next].first < id) {
+    IdRun previous = lower_runs[next];
+    previous.append_run(run);
+    run = previous;
+    next = lower_runs.erase_run(next);
   }
-  IdRun& next_run = next == lower_runs.end() ? *highest_run_ : next->second;
+  IdRun& next_run = lower_runs.is_end(next) ? *highest_run_ : lower_runs[next];
   if (next_run.first == id + 1) {
     run.append_run(next_run);
     next_run = run;
   } else {
-    lower_runs.emplace_hint(next, id, run);
+    lower_runs.insert_run(next, run);
   }
 }
 
@@ -73,7 +71,7 @@ IdCompaction UsedIds::compact_runs(IdRunLimits limits) {
   visit_runs([&](const IdRun& run) { runs.push_back(run); });
   const IdCompaction result = compact_id_runs(runs, get_lower_ids().series, limits);
   if (runs.size() == get_run_count()) return result;
-  lower_->runs.clear();
+  lower_->runs = {};
   highest_run_.reset();
   for (const IdRun& run : runs) push_run(run);
   if (result.has_forgotten && !contains(forgotten_ids_marker)) add_run(forgotten_ids_marker);

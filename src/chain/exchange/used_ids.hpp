@@ -1,12 +1,10 @@
 // The client order ids that one account has used, as runs of consecutive ids. It never reports an unused id as used.
-// A lookup or an insert takes logarithmic time. Only compact_runs(), which bounds the runs, visits them all.
+// Only compact_runs(), which bounds the runs, visits them all.
 #pragma once
-
-#include <absl/container/btree_map.h>
 
 #include <memory>
 
-#include "exchange/id_runs.hpp"
+#include "exchange/id_run_list.hpp"
 #include "exchange/limits.hpp"
 #include "protocol/trading.hpp"
 
@@ -33,6 +31,13 @@ class UsedIds {
     return is_in_series ? IdStatus::uncertain : IdStatus::unused;
   }
   bool contains(protocol::ClientOrderId id) const { return get_status(id) != IdStatus::unused; }
+  // These load what get_status() reads. The second reads only what the first loaded, unless there are many runs.
+  void prefetch_headers() const {
+    if (lower_) prefetch_objects(std::span<const LowerIds>(lower_.get(), 1));
+  }
+  void prefetch_runs(protocol::ClientOrderId id) const {
+    if (lower_) lower_->runs.prefetch_runs(id);
+  }
   // Requires that `id` is unused.
   void insert(protocol::ClientOrderId id) {
     ++insert_count_;
@@ -40,7 +45,7 @@ class UsedIds {
     highest_run_->last = id;
     highest_run_->last_insert = insert_count_;
   }
-  size_t get_run_count() const { return (lower_ ? lower_->runs.size() : 0) + (highest_run_ ? 1 : 0); }
+  size_t get_run_count() const { return (lower_ ? lower_->runs.get_count() : 0) + (highest_run_ ? 1 : 0); }
   IdCompaction compact_runs(IdRunLimits limits);
   void count_insert(uint64_t period, size_t max_count) {
     const auto distance = static_cast<uint16_t>(period - std::exchange(recent_period_, static_cast<uint16_t>(period)));
@@ -63,8 +68,8 @@ class UsedIds {
  private:
   // An account that counts up has none of this.
   struct LowerIds {
-    absl::btree_map<protocol::ClientOrderId, IdRun> runs;  // By `last`.
     std::vector<IdSeries> series;
+    IdRunList runs;
   };
 
   LowerIds& get_lower_ids() {
@@ -75,14 +80,12 @@ class UsedIds {
   // Returns the first run that ends at or after `id`, or else the highest. Requires at least one run.
   const IdRun& find_run(protocol::ClientOrderId id) const {
     if (id >= highest_run_->first || !lower_) return *highest_run_;
-    const auto entry = lower_->runs.lower_bound(id);
-    return entry == lower_->runs.end() ? *highest_run_ : entry->second;
+    const IdRunList::Cursor cursor = lower_->runs.find_lower_bound(id);
+    return lower_->runs.is_end(cursor) ? *highest_run_ : lower_->runs[cursor];
   }
 
   void visit_runs(auto&& visit) const {
-    if (lower_) {
-      for (const auto& [last, run] : lower_->runs) visit(run);
-    }
+    if (lower_) lower_->runs.visit_runs(visit);
     if (highest_run_) visit(*highest_run_);
   }
 

@@ -2,6 +2,7 @@
 
 #include "cli/commands.hpp"
 #include "cli/output_file.hpp"
+#include "net/huge_pages.hpp"
 #include "trace/replay.hpp"
 
 namespace tuvalo::cli {
@@ -13,6 +14,7 @@ void add_replay_command(Command& root) {
   command.add_option("--fills", options.fills_path, "Write one JSON line per fill to this file");
   command.run = [&]() -> Result<> {
     TUVALO_TRY(check_output_file(options.fills_path, R"({"market":)", "a file of fills"));
+    net::enable_huge_pages();
     const trace::ReplayReport report = TUVALO_TRY(trace::run_replay(options));
     std::cout << trace::format_report(report) << '\n';
     return {};

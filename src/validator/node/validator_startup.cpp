@@ -1,6 +1,7 @@
 // Creates a validator's loops and services from what its disk holds.
 #include <spdlog/spdlog.h>
 
+#include "net/huge_pages.hpp"
 #include "node/duplicate_guard.hpp"
 #include "node/validator_core.hpp"
 #include "node/verifier_client_identity.hpp"
@@ -63,6 +64,7 @@ Result<ledger::RecoveredLedger> ValidatorCore::open_ledger() {
                                 runtime.create_loop("archive", Priority::normal),
                                 compute_};
   archive_ = &runners.archive;
+  for (TaskRunner* runner : {&runners.execution, &runners.replica}) runner->post(net::enable_huge_pages);
   return ledger::Ledger::open(
       config_.genesis, std::move(options),
       {runners, clock_, environment_.file_system, {config_.storage_key, environment_.random}, checker_, *this});
