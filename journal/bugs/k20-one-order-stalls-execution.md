@@ -40,3 +40,8 @@ a taker behind 4 million orders of 40,000 accounts takes 224 to 262 ms instead o
 
 Each order is skipped once, and beyond an account's first 16 needs 1 USD of collateral.
 `BulkCancel.KnownIssueK20TakerSkipsAnyNumberOfCancelledOrders` is expected to fail.
+
+On [huge pages](../decisions/huge-pages.md) those two take 156 and 87 ms, against 194 and 148 beside them. Listing the cancelled orders in the first pass, and prefetching their neighbors in the second, was slower:
+195 and 159 ms. Two passes over 256 MB cannot take less than about 50 ms, so no scan ends the stall.
+
+Deferring whole cancel-alls past a budget would bound it, but would leave those makers' orders open to takers for up to 0.8 s. One late block is the smaller harm.

@@ -13,3 +13,20 @@ must remember ids, in bounded memory, at 400,000 orders/s. The options were weig
 The cost falls on random ids: the search through cold runs was the top symbol when replaying the corpus, at 14.5% of samples,
 and 3.5% once the runs were prefetched (`exchange-speed.md`). Gaps also make runs, and a refused order leaves one, because a
 refusal must change nothing.
+
+## The runs in chunks
+
+[X55](../bugs/x55-client-order-ids-stall-a-block.md) moved the runs to a B-tree, and `tuvalo replay` of the corpus, whose ids are random, fell to half of release 0.5.0's speed. A node holds six runs, so
+50 ids take three dependent cache misses and many splits. Medians of 9 to 15 alternating runs on a loaded Zen 5, as a ratio to 0.5.0's 5.6-7.1M events/s. The state hash is the same in each row.
+
+| Structure | `normal` | `flash-crash` |
+|---|---|---|
+| B-tree | 0.52-0.56 | 0.50-0.52 |
+| Vectors of up to 24 runs, searched by counting, and prefetched | 0.78 | 0.77 |
+| Chunks of 16 with sentinels, so that no loop's length varies | 0.84 | 0.80 |
+| The same, without prefetching small books | 0.89 | 0.82 |
+| **The same on [huge pages](huge-pages.md)** | 0.93-0.94 | 0.86-0.97 |
+| Counting the 16 runs instead of a binary search | 0.88 | 0.82; not kept |
+
+Release 0.5.0 buffered ids behind a Bloom filter and merged them into one vector, which is what stalled a block. A chunk takes 512 bytes, also for an account with two runs.
+About half of the remaining difference is the margin record of [X60](../bugs/x60-funding-counts-bid-without-margin.md).

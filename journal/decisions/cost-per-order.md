@@ -36,3 +36,33 @@ A cascade's settlement is a third curve arithmetic, and otherwise flat. SHA-256 
 library here hashes several messages at once. OpenSSL's parameter lookups add about 0.15 µs to each AES-GCM call, and avoiding
 them needs a counter mode of our own. Link-time optimization was not tried: the time is in libraries, the kernel and cache
 misses, not in calls between files. The largest part is the core thread's work per batch.
+
+## With bundles
+
+`tuvalo bench --validators 2 --observers 0 --traders 40000 --rate 80000 --even-flow --proof-profile none --connections 8 --set core_count=8` on four vCPUs of a loaded Zen 5, with `perf -g` on one
+validator for 6 s. With two validators each checks half of the batches, as with four. A bundle has five orders on average. Each sample is charged to the nearest function of this project.
+
+| Stage | Floor, µs per order | How it is counted | At `36601c9f` | Its largest parts |
+|---|---|---|---|---|
+| Apply | 0.25 | About 8 cache misses, overlapped, and 900 instructions; once | 3.0 in three threads | A price level and its directory, which were not prefetched below 32,768 resting orders |
+| Open, settle, heartbeats | 0.5 | Half a heartbeat per order at this rate; about 12 SHA-256 blocks at 8 ns; 0.02 outputs | 1.7 | SHA-256 0.55, wake-ups 0.17, page faults 0.08 |
+| Check half of the signatures and empty proofs | 0.8 | 0.13 rare keys at 7.1 and 0.07 frequent ones at 2.5, and 0.45 for the proof, all halved | 1.5 | Curve arithmetic 0.9, at its floor on this machine while the lanes are full |
+| Match witnesses | 0.2 | 6 SHA-256 blocks and 350 bytes of AES | 0.85 | Wake-ups 0.25, SHA-256 and AES 0.2, copies and the allocator 0.25 |
+| Log | 0.15 | 410 bytes with `O_DIRECT` | 0.65 | The page cache 0.44 |
+| Archive | 0.15 | 95 bytes encrypted and written | 0.5 | The kernel 0.16, encryption 0.07, a second encoding of each update 0.09 |
+| Sum | 2.05 | | 8.2 | |
+
+The ingress, the core and the peer threads took 8.5 more, since each of two validators is a leader for every order. The profile is flat: no function has over 6%, and context switches are about a sixth of the whole.
+
+| Change | Its own gain, µs per order | Kept |
+|---|---|---|
+| [Two states](two-states.md) | 0.85 | yes |
+| [Huge pages for both](huge-pages.md) | 0.2 | yes |
+| Prefetch a placement's book, directory, page and level in stages, and by the count of pages instead of orders | 0.08: the replica's apply of 7,500 orders 3.30 to 3.05 ms, and 4.60 to 4.23 with single orders | yes |
+| [Batched hashing](batched-hashing.md) | See the next table | yes |
+| Encode each update once, for its hash, the archive and the trader | 0.06 in the archive, and about as much in the ingress | yes |
+| Strip and restore padding with `memcpy`. GCC 12 copied a `std::span` byte by byte | 0.085 in the peer threads | yes |
+| Hold checks up to 5 ms to fill a task, unless a block waits for them | None with two validators, whose batches fill the lanes. By count, a batch of four signatures, as with 21 validators, costs twice as much alone. Not measured | yes |
+| Log the form without padding | It would save 150 of 410 bytes and about 0.15 µs. But a record's size would show the number of bundles to whoever has the disk, which the padded updates and snapshots hide | not built |
+| `O_DIRECT` for the log | About 0.3, at the costs in [batch-log.md](batch-log.md) | not built |
+| `-O3` without frame pointers in the exchange | 1-6% of the corpus's replay, within the noise | no |

@@ -1,5 +1,7 @@
 # Executing a block before it is final
 
+The three states described here became [two](two-states.md).
+
 ## Problem
 
 At 150,000 orders/s on 21 hosts, a validator holds a block's batches 5.6 ms after the proposal. Finality comes at 23 ms and the

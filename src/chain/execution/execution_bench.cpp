@@ -187,6 +187,11 @@ void execute_blocks(benchmark::State& bench, const Scenario* scenario) {
       fmt::print("root={}\n", to_hex(result->header.hash).substr(0, 8));
     }
   }
+  // What a rollback costs.
+  const double copy_start_ms = read_clock_ms(1);
+  const State copy = follower;
+  bench.counters["copy_ms"] = read_clock_ms(1) - copy_start_ms;
+  benchmark::DoNotOptimize(copy.get_height());
   runtime.stop();
 }
 
