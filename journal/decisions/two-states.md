@@ -30,7 +30,7 @@ The first design queued those reads behind the speculation, and rolled back if o
 Two validators, 80,000 orders/s, 40,000 traders, proof `none`, on four vCPUs of a loaded AMD EPYC (Zen 5). The removed apply cost 0.85 µs per order, and a third of the state's memory.
 Speculation now costs no processor time, so it is on with any number of cores.
 
-A misprediction delays one result by the time of a copy. That was not timed on a running chain.
+A misprediction delays one result by the time of a copy. `execution_bench` copies 40,000 accounts in 38 ms and 400,000 in 79 ms, on a loaded Zen 5.
 
 ## Tests
 

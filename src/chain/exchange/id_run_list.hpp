@@ -47,7 +47,8 @@ class IdRunList {
     const size_t index = find_chunk_index(id);
     if (index == chunks_.size()) return;
 #pragma GCC unroll 8
-    for (size_t run_index = 0; run_index < chunk_capacity; run_index += 2) prefetch_line(&(*chunks_[index].runs)[run_index]);
+    for (size_t run_index = 0; run_index < chunk_capacity; run_index += 2)
+      prefetch_line(&(*chunks_[index].runs)[run_index]);
   }
 
   // Requires that `run` belongs before `cursor`.

@@ -174,13 +174,13 @@ class OrderBooks {
 
   // What an insert reads, in the order of its dependent loads. Each function reads only what the previous one loaded.
   void prefetch_book(MarketId market, Side side, int64_t price) const {
-    const BookSide& book = books_[market][side];
+    const BookSide& book = books_[market][side].fixed;
     prefetch_line(&book.best_key);
     prefetch_line(&book.cache[get_cache_slot(get_directory_key(get_sign(side) * price))]);
   }
   void prefetch_directory(MarketId market, Side side, int64_t price) const {
     const int64_t key = get_sign(side) * price;
-    const CachedDirectory& cached = books_[market][side].cache[get_cache_slot(get_directory_key(key))];
+    const CachedDirectory& cached = books_[market][side].fixed.cache[get_cache_slot(get_directory_key(key))];
     if (cached.key != get_directory_key(key)) return;
     prefetch_line(&directories_[cached.index].occupied);
     prefetch_line(&directories_[cached.index].pages[get_page_slot(key)]);

@@ -84,7 +84,8 @@ void prefetch_books(const State& state, std::span<const PendingAction> actions, 
 
   boost::container::static_vector<const OrderBooks::Level*, prefetch_batch_size> levels;
   for (const auto& [account, order] : placements) {
-    if (const auto* level = books.prefetch_level(order->market, order->side, order->price.value)) levels.push_back(level);
+    if (const auto* level = books.prefetch_level(order->market, order->side, order->price.value))
+      levels.push_back(level);
   }
   for (const Order* order : orders) books.prefetch_neighbors(*order);
   for (const auto& [account, order] : placements) {

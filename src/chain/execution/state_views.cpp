@@ -18,6 +18,10 @@ constexpr size_t task_dummy_count = 2048;
 constexpr size_t prefetch_account_count = 16;
 constexpr size_t reserved_view_bytes = 256;
 
+// Those of compute_view_hash() and compute_page_hash(), with which traders check a heartbeat.
+constexpr std::string_view view_tag = "tuvalo/account-view";
+constexpr std::string_view page_tag = "tuvalo/list-page";
+
 using SlotSet = std::bitset<heartbeat_slot_count>;
 
 SlotSet find_due_slots(uint64_t previous_time_ms, uint64_t time_ms) {
@@ -49,6 +53,28 @@ size_t compute_leaf_count(size_t account_count, const SlotSet& due_slots, size_t
   return real_count <= padded_count ? padded_count : std::bit_ceil(real_count);
 }
 
+// Sets the salts and the hashes of `entries`, which have their encodings.
+void hash_entries(const crypto::EpochSecret& secret, Height height, std::span<const AccountIndex> indexes,
+                  std::span<HeartbeatEntry> entries) {
+  const auto hash_each = [&](const auto& add_message) { return crypto::compute_hashes(entries.size(), add_message); };
+  using crypto::HashBatch;
+  // With a purpose of up to 5 letters, the function hashes one SHA-256 block.
+  const auto salts =
+      hash_each([&](HashBatch& batch, size_t i) { secret.add_prf(batch, "salt", height.value, indexes[i]); });
+  const auto views =
+      hash_each([&](HashBatch& batch, size_t i) { batch.add_tagged(view_tag, entries[i].view_encoding); });
+  const auto pages =
+      hash_each([&](HashBatch& batch, size_t i) { batch.add_tagged(page_tag, entries[i].page_encoding); });
+  const auto leaves = hash_each([&](HashBatch& batch, size_t i) {
+    Heartbeat& heartbeat = entries[i].heartbeat;
+    heartbeat.salt = crypto::truncate_bytes<sizeof(Heartbeat::salt)>(salts[i]);
+    heartbeat.view_hash = views[i];
+    heartbeat.page_hash = pages[i];
+    batch.add_encoded(Heartbeat::tag, heartbeat);
+  });
+  for (size_t i = 0; i < entries.size(); ++i) entries[i].leaf = leaves[i];
+}
+
 // Fills `entries` for the accounts of `indexes`, and returns the buffer that they refer to.
 Bytes make_entries(const StateData& state, const crypto::EpochSecret& secret, const SlotSet& due_slots,
                    const ListPageMaker& pages, std::span<const AccountIndex> indexes,
@@ -67,23 +93,24 @@ Bytes make_entries(const StateData& state, const crypto::EpochSecret& secret, co
     const auto append_encoding = [&](const auto& value) {
       Encoder(buffer).write(value);
       offsets.push_back(buffer.size());
-      return ByteView(buffer).subspan(offsets[offsets.size() - 2]);
     };
     const bool is_scheduled = due_slots[account.heartbeat_slot];
     const ListPage page = pages.make_page(index, is_scheduled);
-    const Hash view_hash = compute_view_hash(append_encoding(make_account_summary(state, index)));
-    const Hash page_hash = compute_page_hash(append_encoding(page));
-    // With a purpose of up to 5 letters, the function hashes one SHA-256 block.
-    const Hash salt = secret.compute_prf("salt", state.cursor.height.value, index);
-    const Heartbeat heartbeat{account.id, crypto::truncate_bytes<sizeof(Heartbeat::salt)>(salt), account.update_height,
-                              view_hash, page_hash};
-    entries[i] = {heartbeat, compute_hash(heartbeat), {}, {}, !page.base_update_height, is_scheduled};
+    append_encoding(make_account_summary(state, index));
+    append_encoding(page);
+    entries[i] = {{.account = account.id, .update_height = account.update_height},
+                  {},
+                  {},
+                  {},
+                  !page.base_update_height,
+                  is_scheduled};
   }
   const auto get_encoding = [&](size_t i) { return ByteView(buffer).subspan(offsets[i], offsets[i + 1] - offsets[i]); };
   for (size_t i = 0; i < entries.size(); ++i) {
     entries[i].view_encoding = get_encoding(2 * i);
     entries[i].page_encoding = get_encoding(2 * i + 1);
   }
+  hash_entries(secret, state.cursor.height, indexes, entries);
   return buffer;
 }
 
@@ -117,8 +144,10 @@ std::shared_ptr<const StateViews> collect_state_views(const StateData& state, co
       return;
     }
     const size_t begin = (task - views->buffers.size()) * task_dummy_count;
-    for (size_t index = begin; index < std::min(begin + task_dummy_count, views->dummy_leaves.size()); ++index)
-      views->dummy_leaves[index] = secret.compute_prf("pad", height, index);
+    const std::vector<Hash> leaves = crypto::compute_hashes(
+        std::min(task_dummy_count, views->dummy_leaves.size() - begin),
+        [&](crypto::HashBatch& batch, size_t offset) { secret.add_prf(batch, "pad", height, begin + offset); });
+    std::ranges::copy(leaves, &views->dummy_leaves[begin]);
   });
   return views;
 }
