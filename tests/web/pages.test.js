@@ -148,6 +148,26 @@ test("a double click on Cancel, fast or slow, cancels one order", async () => {
   assert.equal((await cluster.listOpenOrders(0)).length, 2);
 });
 
+test("an entry carries a take-profit and a stop-loss, of which one ends the other, and a stop can trail", async () => {
+  await cluster.runTerminal(1, "order place sell 0.01 BTCUSDC --price 100000");
+  await cluster.runTerminal(1, "order place buy 0.01 BTCUSDC --price 99900");
+  await cluster.runTerminal(0, "order cancel-all");
+  const page = await cluster.openTrader(0);
+  await submitOrder(page, { type: "market", size: "0.01", "take-profit": "99000" });
+  await waitForText(page, "ticket-message", "has already been passed");
+  await submitOrder(page, { type: "market", size: "0.01", "take-profit": "101000", "stop-loss": "99500" });
+  await waitForText(page, "ticket-message", /^Filled/);
+  assert.equal(await page.inputValue("#stop-loss"), "");
+  await submitOrder(page, { side: "Sell", type: "market trailing_stop", size: "0.01", "trailing-distance": "2.5" });
+  await waitForRow(page, "activity", "Open", "Trailing stop 2.5%, reduce only");
+  await waitForRow(page, "activity", "Open", "Attached take-profit at 101,000.0");
+  await cluster.setPrice(0, 994_000);
+  await waitForRow(page, "activity", "Filled", "Attached stop at 99,500.0", "99,900.00");
+  await waitForRow(page, "activity", "Cancelled", "Attached take-profit at 101,000.0");
+  await waitForText(page, "open-label", "(0)");
+  await cluster.setPrice(0, 1_000_000);
+});
+
 test("a sub-account gets money by a transfer once it is open, and has its own balance and record", async () => {
   const page = await cluster.openTrader(3);
   const sendTransfer = async (recipient, message) => {

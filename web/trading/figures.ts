@@ -20,6 +20,11 @@ export type OrderTerms = Pick<
   | "maxSlippageBps"
   | "trigger"
   | "triggerPrice"
+  | "trailingBps"
+  | "takeProfitPrice"
+  | "stopLossPrice"
+  | "pegOffset"
+  | "isAttached"
 >;
 
 const bpsPerUnit = 10_000n;
@@ -51,13 +56,16 @@ export const getMarketState = ({ state, isMarkStale }: Market): string =>
   state === "trading" && isMarkStale ? "stale_price" : state;
 export const getMaxLeverage = ({ tiers }: MarketParameters): number => Math.floor(10_000 / tiers[0].initialMarginBps);
 
-export function formatOrderType({ type, trigger }: OrderTerms): string {
-  return formatName(trigger === "none" ? type : `${trigger === "stop" ? "stop" : "take-profit"} ${type}`);
+export function formatOrderType({ type, trigger, trailingBps = 0, pegOffset, isAttached }: OrderTerms): string {
+  if (trigger === "trailing_stop") return `Trailing stop ${trailingBps / 100}%`;
+  if (trigger === "none") return pegOffset === undefined ? formatName(type) : "Pegged";
+  const name = trigger === "stop" ? "stop" : "take-profit";
+  return formatName(isAttached ? `attached ${name}` : `${name} ${type}`);
 }
 
 export function formatTerms(terms: OrderTerms, parameters: MarketParameters): string {
   const price = terms.type === "limit" ? ` at ${formatPrice(terms.price, parameters)}` : "";
-  const trigger = terms.trigger === "none" ? "" : `, trigger ${formatPrice(terms.triggerPrice, parameters)}`;
+  const trigger = terms.triggerPrice === 0n ? "" : `, trigger ${formatPrice(terms.triggerPrice, parameters)}`;
   const size = `${formatSize(terms.size, parameters)} ${parameters.name}`;
   return `${formatOrderType(terms)} ${terms.side} ${size}${price}${trigger}${terms.reduceOnly ? ", reduce only" : ""}`;
 }
@@ -65,7 +73,8 @@ export function formatTerms(terms: OrderTerms, parameters: MarketParameters): st
 /** A market order's limit follows the mark at its execution, so this assumes the present mark, or the trigger price. */
 export function computeWorstPrice(terms: OrderTerms, { parameters, oraclePrice }: Market): bigint {
   if (terms.type === "limit") return terms.price;
-  const mark = terms.trigger === "none" ? oraclePrice : terms.triggerPrice;
+  const trailingDistance = (oraclePrice * BigInt(terms.trailingBps ?? 0)) / bpsPerUnit;
+  const mark = terms.triggerPrice || oraclePrice + (terms.side === "buy" ? trailingDistance : -trailingDistance);
   const distance = (mark * BigInt(Math.min(terms.maxSlippageBps, parameters.priceBandBps))) / bpsPerUnit;
   return terms.side === "buy" ? mark + distance : mark - distance;
 }

@@ -110,8 +110,8 @@ export function renderAccount(session: AccountSession, selectedMarket: MarketPar
 type OrderRow = { terms: OrderTerms; filledSize: bigint; parameters: MarketParameters };
 
 function formatType({ terms, parameters }: OrderRow): string {
-  const trigger = terms.trigger === "none" ? "" : ` at ${formatPrice(terms.triggerPrice, parameters)}`;
-  return figures.formatOrderType(terms) + trigger + (terms.reduceOnly ? ", reduce only" : "");
+  const trigger = terms.triggerPrice === 0n ? "" : ` at ${formatPrice(terms.triggerPrice, parameters)}`;
+  return figures.formatOrderType(terms) + trigger + (terms.reduceOnly && !terms.isAttached ? ", reduce only" : "");
 }
 
 const termColumns: Column<OrderRow>[] = [

@@ -1,5 +1,6 @@
 // The order ticket. It never retries: every order that it sends is a new one.
 import { formatUnits, getFeeRates } from "@tuvalo/sdk";
+import type { Decimal } from "@tuvalo/sdk";
 
 import { createFacts, createSpan, getElement, getInput, onAction, onSubmit, setContent } from "../common/dom.js";
 import { formatDecimal, formatName } from "../common/format.js";
@@ -17,6 +18,18 @@ const percentPerBasisPoint = { mantissa: 1n, scale: 2 };
 function getOrderType(): Pick<OrderTerms, "type" | "trigger"> {
   const [type, trigger = "none"] = getValue("order-type").split(" ");
   return { type, trigger } as Pick<OrderTerms, "type" | "trigger">;
+}
+
+const hasTriggerPrice = (trigger: OrderTerms["trigger"]) => trigger === "stop" || trigger === "take_profit";
+
+function readAttachedPrice(id: string, name: string, tick: Decimal): bigint | undefined {
+  return getElement("attachments").hidden || getValue(id) === "" ? undefined : readCount(id, name, tick);
+}
+
+function readTrailingBps(): number {
+  const stepCount = readCount("trailing-distance", "distance", { mantissa: 1n, scale: 1 });
+  if (stepCount > 100n) throw new Error("The distance can be at most 10%.");
+  return 10 * Number(stepCount);
 }
 
 export class Ticket {
@@ -57,7 +70,7 @@ export class Ticket {
     if (marketId === this.marketId) return;
     this.marketId = marketId;
     const { oraclePrice, parameters } = this.market;
-    getInput("size").value = getInput("trigger-price").value = "";
+    for (const id of ["size", "trigger-price", "take-profit", "stop-loss"]) getInput(id).value = "";
     getInput("price").value = oraclePrice > 0n ? formatUnits(oraclePrice, parameters.tick) : "";
     getInput("size").placeholder = formatUnits(1n, parameters.lot);
     this.hasChosenReduceOnly = false;
@@ -81,8 +94,10 @@ export class Ticket {
     setFieldUsed("price", type === "limit");
     setFieldUsed("time-in-force", type === "limit");
     setFieldUsed("slippage", type === "market");
-    setFieldUsed("trigger-price", trigger !== "none");
+    setFieldUsed("trigger-price", hasTriggerPrice(trigger));
+    setFieldUsed("trailing-distance", trigger === "trailing_stop");
     this.renderReduceOnly(trigger !== "none");
+    getElement("attachments").hidden = trigger !== "none" || getInput("reduce-only").checked;
     this.renderEstimate();
 
     const state = figures.getMarketState(this.market);
@@ -157,7 +172,10 @@ export class Ticket {
       type,
       maxSlippageBps,
       trigger,
-      triggerPrice: trigger === "none" ? 0n : readCount("trigger-price", "trigger price", tick),
+      triggerPrice: hasTriggerPrice(trigger) ? readCount("trigger-price", "trigger price", tick) : 0n,
+      trailingBps: trigger === "trailing_stop" ? readTrailingBps() : undefined,
+      takeProfitPrice: readAttachedPrice("take-profit", "take-profit price", tick),
+      stopLossPrice: readAttachedPrice("stop-loss", "stop-loss price", tick),
     };
   }
 
@@ -194,6 +212,6 @@ export class Ticket {
     const isUnfinishedClose = order.terms.reduceOnly && order.state === "cancelled" && order.reason !== "reduce_only";
     if (isUnfinishedClose || order.state === "refused" || order.state === "dropped") return;
     this.hasChosenReduceOnly = false;
-    getInput("size").value = "";
+    for (const id of ["size", "take-profit", "stop-loss"]) getInput(id).value = "";
   }
 }

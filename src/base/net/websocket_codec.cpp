@@ -83,7 +83,8 @@ Result<std::optional<Bytes>> WebSocketReader::read_frame(ByteView& input, uint8_
   size_t size = frame_[1] & ~mask_flag;
   size_t mask_offset = 2;
   if (size == two_byte_length_marker) {
-    if (!fill_frame(input, mask_offset += 2)) return std::nullopt;
+    mask_offset += 2;
+    if (!fill_frame(input, mask_offset)) return std::nullopt;
     size = size_t{frame_[2]} << 8 | frame_[3];
   } else if (size > two_byte_length_marker) {
     size = SIZE_MAX;
