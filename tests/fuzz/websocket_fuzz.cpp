@@ -37,7 +37,8 @@ std::vector<Bytes> make_websocket_seeds() {
       net::websocket_subprotocol);
   Bytes seed(request.begin(), request.end());
   const std::string key(64, '7');
-  Encoder(seed).write_bytes(*parse_hex("82a001020304" + key + "89810000000070" + "02a000000000" + key + "808000000000"));
+  Encoder(seed).write_bytes(
+      *parse_hex("82a001020304" + key + "89810000000070" + "02a000000000" + key + "808000000000"));
   return {seed};
 }
 

@@ -289,6 +289,22 @@ test("both pages show a halt, and its end", async () => {
   await pages[0].locator("#submit-order:enabled").waitFor();
 });
 
+test("the chart adds the observer's candles to the page's own marks", async () => {
+  const context = await cluster.createContext();
+  await context.route("**/v1/explorer/candles?*", async (route) => {
+    const readCandles = async () => (await (await route.fetch()).json()).candles.at(0);
+    const first = await waitUntil("the observer has a candle", readCandles);
+    const candles = [5, 4, 3].map((age) => ({ ...first, time_ms: first.time_ms - age * 60_000, close_ticks: 999_000 }));
+    await route.fulfill({ response: await route.fetch(), json: { candles } });
+  });
+  const page = await cluster.openTrader(0, context);
+  await waitUntil(
+    "three falling candles are drawn",
+    async () => (await page.locator("#chart .candle.bad").count()) === 3,
+  );
+  await page.locator("#chart .candle.good").first().waitFor({ state: "attached" });
+});
+
 test("W22: orders that the page has not read are not shown as none", async () => {
   const context = await cluster.createContext();
   await context.addInitScript(() => Object.defineProperty(document, "hidden", { value: true }));

@@ -33,7 +33,7 @@ const texts: Partial<Record<Reason, string>> = {
   reduce_only_would_increase: "It is reduce-only, and you have no position for it to reduce.",
   post_only_would_cross: "It is post-only, and would have traded at once.",
   fill_or_kill_unfilled: "The book could not fill all of it at that price.",
-  would_trigger_immediately: "The market price has already passed the trigger price.",
+  would_trigger_immediately: "Its stop or take-profit price has already been passed.",
   too_many_orders: "You have too many open orders. Cancel some, or deposit more.",
   position_or_orders_open: "Close your position and cancel your orders in this market first.",
   no_isolated_position: "You have no isolated position in this market.",
