@@ -57,7 +57,7 @@ function(tuvalo_add_weakened_leader target)
   add_mutated_source(${target})
 
   read_source(../chain/block_io/key_ring.cpp)
-  mutate("if (std::ranges::any_of(items," "if (!WEAK(altered_witness_counts) && std::ranges::any_of(items,")
+  mutate("if (!matches_every_entry(" "if (!WEAK(altered_witness_counts) && !matches_every_entry(")
   add_mutated_source(${target})
 
   read_source(promises/stream_gaps.cpp)
