@@ -271,11 +271,8 @@ TEST_P(OverloadOfBundles, TwiceTheCapacityKeepsTheRateAndTheCancels) {
 // Cancels are 30% of the flow, so they alone exceed the capacity.
 TEST_P(OverloadOfBundles, FourTimesTheCapacityKeepsTheRateAndMostCancels) {
   const Summary summary = run_overload(4);
-  if (limited_stage == Stage::execution) {
-    EXPECT_NONFATAL_FAILURE(EXPECT_GT(summary.saved_count, 0) << "K34: every action was refused", "K34: ");
-    return;
-  }
   EXPECT_GT(summary.finished_count, 0.9 * capacity_per_second * 2);
+  EXPECT_GT(summary.saved_count, 0);
   EXPECT_LT(summary.refused_cancel_count, summary.refused_count / 5);
 }
 
@@ -443,6 +440,13 @@ TEST_F(SlowLinks, BlocksResumeWhileTheOverloadLasts) {
   const Period recovered = offer_load(0.1, 500ms);
   EXPECT_EQ(summarize(recovered).refused_count, 0);
   EXPECT_EQ(cluster->checker.get_violation(), "");
+}
+
+TEST_F(SlowLinks, KeepTheirCapacityAndTheBlockRateAfterTheOnset) {
+  offer_load(2, 2s);
+  const Period overload = offer_load(2, 2s);
+  EXPECT_GE(overload.block_count, 15 * 2);
+  EXPECT_GT(summarize(overload).finished_count, 0.9 * capacity_per_second * 2);
 }
 
 TEST_F(SlowLinks, KnownIssueK18BlocksStopWhenTheLinksFirstOverload) {

@@ -1,5 +1,7 @@
 # One flow controller
 
+[one-window.md](one-window.md) describes what replaced its stages, bounds and limiter for slow links.
+
 ## Problem
 
 Eight mechanisms governed a lane ([congestion-control.md](congestion-control.md), [overload.md](overload.md)). They refused 5-12% of

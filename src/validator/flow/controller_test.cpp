@@ -2,12 +2,10 @@
 
 #include <gtest/gtest.h>
 
-#include "flow/unfinalized_orders.hpp"
-
 namespace tuvalo::flow {
 namespace {
 
-using FreeCounts = std::array<int64_t, priority_count>;
+using FreeCounts = AdmissionLimits;
 
 // A lane whose orders pass one queue per stage, in turn.
 class ControllerTest : public testing::Test {
@@ -27,19 +25,21 @@ class ControllerTest : public testing::Test {
     }
   };
 
-  // Returns the rate admitted, with the lowest priority.
-  double offer_load(int64_t orders_per_second, Duration duration) {
+  // Returns the rate admitted.
+  double offer_load(int64_t orders_per_second, Duration duration, Priority priority = Priority::excess_order) {
     const int64_t start_count = lane.admitted_count;
     for (const Instant end_time = now + duration; now < end_time; now += tick_interval) {
       for (size_t stage = 0; stage < stage_count; ++stage) {
         for (auto& due = queues.at(stage).departures; !due.empty() && due.front().first <= now; due.pop_front())
           lane.complete_orders(static_cast<Stage>(stage), due.front().second);
       }
-      int64_t order_count = std::min(compute_free_counts()[0], orders_per_second * tick_interval / 1s);
-      if (grant.pace) order_count = std::min(order_count, grant.pace->admission_limit - lane.admitted_count);
+      const int64_t offered_count = orders_per_second * tick_interval / 1s;
+      const int64_t order_count = std::min(compute_free_counts().at(static_cast<size_t>(priority)), offered_count);
+      refused_count += offered_count - order_count;
       had_pressure |= grant.bottleneck.has_value();
       if (order_count <= 0) continue;
       lane.admitted_count += order_count;
+      lane.received_count += order_count * busy_lane_count;
       Instant time = now;
       for (ModelQueue& queue : queues) time = queue.enqueue(time, lane.admitted_count, order_count);
       total_delay = time - now;
@@ -62,37 +62,11 @@ class ControllerTest : public testing::Test {
   ModelQueue& network = queues[0];
   Grant grant;
   bool had_pressure = false;
+  int64_t refused_count = 0;
+  int64_t busy_lane_count = 1;  // with the same admissions as this one
   Instant now{1h};
   Duration total_delay{};  // of the last order
 };
-
-TEST_F(ControllerTest, AQueueFarBelowTheLinksBoundIsLeftToTheSlowerStages) {
-  backlog.direct_entries_per_second = 120'000;
-  queues[0].orders_per_second = 5'000;
-  offer_load(4'000, 1s);
-  offer_load(10'000, 1s);
-  EXPECT_EQ(grant.bottleneck, Stage::consensus);
-}
-
-TEST_F(ControllerTest, DrainingTheLinksLeavesALaneItsUnrelayedRate) {
-  backlog.direct_entries_per_second = 9'000;
-  network.orders_per_second = 400;
-  offer_load(300, 1s);
-  while (!grant.bottleneck) offer_load(4'000, tick_interval);
-  ASSERT_EQ(grant.bottleneck, Stage::network);
-  backlog.finalized_block_age = 200ms;
-  offer_load(750, 48ms);
-  EXPECT_GE(offer_load(750, 200ms), 750);
-}
-
-TEST_F(ControllerTest, ADrainOfEmptyLinksKeepsTheEstimateOfTheirCapacity) {
-  network.orders_per_second = 10'000;
-  offer_load(20'000, 4s);
-  backlog.finalized_block_age = 200ms;
-  EXPECT_LT(offer_load(20'000, 500ms), 4'000);
-  backlog.finalized_block_age = 0ms;
-  EXPECT_GT(offer_load(20'000, 200ms), 9'000);
-}
 
 TEST_F(ControllerTest, EachOverloadedStageRunsAtItsCapacityWithAShortQueueAndIsNamed) {
   const std::array<Duration, stage_count> max_delays{90ms, 200ms, 220ms, 250ms};
@@ -107,17 +81,6 @@ TEST_F(ControllerTest, EachOverloadedStageRunsAtItsCapacityWithAShortQueueAndIsN
     EXPECT_EQ(grant.bottleneck, std::nullopt);
     queues.at(stage).orders_per_second = 1e9;
   }
-}
-
-TEST_F(ControllerTest, AnOverdraftEndsWhenItsOrdersHaveLeftTheQueue) {
-  queues[2].orders_per_second = 10'000;
-  offer_load(20'000, 4s);
-  ASSERT_EQ(grant.bottleneck, Stage::verification);
-  lane.admitted_count += 4 * grant.pace->reserve_count;
-  for (ModelQueue& queue : queues) queue.departures.clear();
-  lane.complete_orders(Stage::execution, lane.admitted_count);
-  compute_free_counts();
-  EXPECT_GE(grant.pace.value().admission_limit, lane.admitted_count);
 }
 
 TEST_F(ControllerTest, SlightOverloadIsFoundBeforeTheQueueIsLong) {
@@ -166,62 +129,118 @@ TEST_F(ControllerTest, BatchIntervalGrowsWithTheQueue) {
   EXPECT_EQ(grant.min_batch_interval, 8ms);
 }
 
-TEST_F(ControllerTest, VerificationBacklogRefusesByPriority) {
-  backlog.verifications_per_second = 10'000;
-  lane.admitted_count = 1'000;
-  backlog.unverified_order_count = 1'000;
-  EXPECT_EQ(compute_free_counts(), FreeCounts({3'200, 3'800, 4'400, 5'000}));
-  backlog.unverified_order_count = 5'000;
-  EXPECT_EQ(compute_free_counts(), FreeCounts({0, 0, 400, 1'000}));
-  EXPECT_EQ(grant.bottleneck, Stage::verification);
-  backlog.unverified_order_count = 9'000;
-  lane.admitted_count += 300;
-  EXPECT_EQ(compute_free_counts(), FreeCounts());
+TEST_F(ControllerTest, ADrainLeavesALaneAPartOfItsProvenRateAndKeepsTheEstimateOfTheCapacity) {
+  busy_lane_count = 10;
+  network.orders_per_second = 10'000;
+  offer_load(20'000, 4s);
+  queues[1].busy_end_time = now + 700ms;
+  offer_load(20'000, 200ms);
+  EXPECT_NEAR(offer_load(20'000, 500ms), 3'250, 750);
+  offer_load(20'000, 60ms);
+  EXPECT_GT(offer_load(20'000, 200ms), 9'000);
 }
 
-TEST_F(ControllerTest, UnfinalizedOrdersOfAllLanesAreBoundedAboveAMicroburst) {
-  backlog.unfinalized_order_count = 70'000;
-  EXPECT_EQ(compute_free_counts(), FreeCounts({7'000, 18'000, 29'000, 40'000}));
+TEST_F(ControllerTest, AnOverdraftDoesNotProlongThePressure) {
+  queues[2].orders_per_second = 10'000;
+  offer_load(20'000, 4s);
+  offer_load(20'000, 500ms, Priority::fair_order);
+  ASSERT_EQ(compute_free_counts()[0], 0);
+  offer_load(5'000, 2s);
   EXPECT_EQ(grant.bottleneck, std::nullopt);
-  backlog.unfinalized_order_count = 200'000;
-  EXPECT_EQ(compute_free_counts(), FreeCounts({0, 0, 4'950, 5'500}));
-  EXPECT_EQ(grant.bottleneck, Stage::consensus);
 }
 
-TEST(UnfinalizedOrdersTest, FinalBatchesRivalsAndAFaultyLaneAddNothing) {
-  UnfinalizedOrders orders;
-  for (const uint64_t sequence : {1, 2, 2}) {
-    for (protocol::ValidatorIndex lane = 0; lane < 4; ++lane) orders.add_batch(lane, sequence, lane == 3 ? 2'000 : 10);
-  }
-  EXPECT_EQ(orders.count_orders({}, 4), 80);
-  EXPECT_EQ(orders.count_orders({{.lane = 0, .sequence = 1}}, 4), 70);
-}
-
-TEST_F(ControllerTest, QuietLaneKeepsHalfOfAnEqualPartOfTheBacklog) {
+TEST_F(ControllerTest, AFullVerificationBacklogRefusesByPriorityAndLeavesAQuietLaneItsRoom) {
   backlog.verifications_per_second = 10'000;
+  offer_load(1'000, 2s);
+  backlog.unverified_order_count = 1'000;
+  EXPECT_EQ(compute_free_counts()[0], 4'000);
   backlog.unverified_order_count = 1'000'000;
-  lane.admitted_count = 50;
-  EXPECT_EQ(compute_free_counts(), FreeCounts({0, 0, 220, 250}));
+  const FreeCounts counts = compute_free_counts();
+  EXPECT_EQ(counts[0], 0);
+  EXPECT_TRUE(std::ranges::is_sorted(counts, std::less_equal()));
+  EXPECT_TRUE(grant.bottleneck);
+  offer_load(1'000, 2s, Priority::fair_order);
+  EXPECT_EQ(refused_count, 0);
 }
 
-TEST_F(ControllerTest, DuringAPartitionALaneSharesTheBoundWithTheHiddenLanes) {
-  backlog.verifications_per_second = 10'000;
-  backlog.suspected_lane_count = 9;
-  EXPECT_EQ(compute_free_counts().back(), 6'000);
-  backlog.finalized_block_age = 250ms;
-  lane.admitted_count = 300;
-  EXPECT_EQ(compute_free_counts(), FreeCounts({0, 20, 60, 100}));
+// As in a partition, a halt, and a stall of execution.
+TEST_F(ControllerTest, AStageThatCompletesNothingBoundsTheBacklogAndRefusesCancelsLast) {
+  for (size_t stage = 0; stage < stage_count; ++stage) {
+    SCOPED_TRACE(stage);
+    offer_load(10'000, 20s);
+    ASSERT_EQ(grant.bottleneck, std::nullopt);
+    queues.at(stage).busy_end_time = now + 30s;
+    const int64_t start_count = lane.admitted_count;
+    offer_load(10'000, 2s);
+    EXPECT_LT(lane.admitted_count - start_count, stage == 0 ? 5'000 : 15'000);
+    EXPECT_GT(offer_load(10'000, 100ms, Priority::fair_cancel), 5'000);
+    offer_load(10'000, 27s, Priority::fair_cancel);
+    EXPECT_LT(lane.admitted_count - start_count, stage == 0 ? 10'000 : 25'000);
+    EXPECT_EQ(grant.bottleneck, static_cast<Stage>(stage));
+  }
 }
 
-TEST_F(ControllerTest, ExecutionBacklogAndAFullLaneRefuseCancelsLast) {
-  backlog.unexecuted_block_count = 25;
-  EXPECT_EQ(compute_free_counts(), FreeCounts({0, 0, 0, 100'000}));
-  backlog.unexecuted_block_count = 28;
-  EXPECT_EQ(compute_free_counts(), FreeCounts());
-  backlog.unexecuted_block_count = 0;
+TEST_F(ControllerTest, AFullLaneRefusesCancelsLast) {
   backlog.free_order_count = 10'007;
   EXPECT_EQ(compute_free_counts(), FreeCounts({0, 0, 7, 10'007}));
   EXPECT_EQ(grant.promise_limit, 10'007);
+  EXPECT_EQ(grant.bottleneck, Stage::consensus);
+}
+
+// The links are far slower than configured. Leaders are 2 ms and `GetParam()` away in turn, and a quorum needs the far
+// ones. No block is final while the link has a queue of 100 ms.
+class SlowLinkTest : public ControllerTest, public testing::WithParamInterface<Duration> {
+ protected:
+  // Offers 1,000 orders a second, and returns the count of refusals.
+  int64_t run_link(double capacity_per_second, Duration duration) {
+    backlog.direct_entries_per_second = 125'000;
+    busy_lane_count = 10;
+    network.orders_per_second = capacity_per_second;
+    queues[1].delay = 50ms + GetParam();
+    refused_count = 0;
+    for (const Instant end_time = now + duration; now < end_time;) {
+      network.delay = now.time_since_epoch() / 300ms % 2 == 0 ? 2ms : GetParam();
+      const Duration queue_delay = std::max(network.busy_end_time - now, 0us);
+      max_queue_delay = std::max(max_queue_delay, queue_delay);
+      backlog.quorum_round_trip = GetParam() + queue_delay;
+      if (queue_delay >= 100ms) queues[1].busy_end_time = std::max(queues[1].busy_end_time, network.busy_end_time);
+      offer_load(1'000, tick_interval);
+    }
+    return refused_count;
+  }
+
+  // The queued orders leave at once.
+  void empty_link_queue() {
+    for (ModelQueue& queue : queues) {
+      queue.busy_end_time = now;
+      for (auto& [time, end_count] : queue.departures) time = std::min(time, now + 2 * GetParam());
+    }
+  }
+
+  Duration max_queue_delay{};
+};
+INSTANTIATE_TEST_SUITE_P(, SlowLinkTest, testing::Values(2ms, 160ms, 200ms, 400ms));
+
+TEST_P(SlowLinkTest, RefusesNothingSoonAfterTheLinkRecovers) {
+  ASSERT_EQ(run_link(100'000, 10s), 0);
+  ASSERT_GT(run_link(100, 3s), 0);
+  empty_link_queue();
+  run_link(100'000, 7s);
+  EXPECT_EQ(run_link(100'000, 2s), 0);
+  EXPECT_EQ(grant.bottleneck, std::nullopt);
+}
+
+TEST_P(SlowLinkTest, PressureLastsWhileTheLinkStaysSlow) {
+  run_link(100'000, 10s);
+  run_link(100, 20s);
+  max_queue_delay = {};
+  const int64_t start_count = lane.admitted_count;
+  for (Duration duration{}; duration < 120s; duration += 100ms) {
+    run_link(100, 100ms);
+    ASSERT_EQ(grant.bottleneck, Stage::network);
+  }
+  EXPECT_LT(max_queue_delay / 1ms, 3'000);
+  EXPECT_GT(lane.admitted_count - start_count, 120 * 100 / 2);
 }
 
 }  // namespace

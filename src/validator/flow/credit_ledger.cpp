@@ -28,11 +28,8 @@ constexpr int64_t max_shared_token_count = shared_quota.burst / 2;
 
 // The fair shares add up to this part of what the chain has recently done.
 constexpr double fair_ratio = 0.75;
-// The shares add up to at least this part of the orders that no result has reported yet.
-constexpr double min_backlog_share_ratio = 0.15;
-// An account may overdraw this many of the pace's reserves at half of its share, twice as many at a third, and so on.
-constexpr double overdraft_slope = 2;
-constexpr double min_share_ratio = 1e-6;
+// Equal shares per USD add up to at least this part of Grant::proven_orders_per_second.
+constexpr double min_proven_share_ratio = 0.4;
 constexpr Duration fair_share_interval = 100ms;
 
 // An account's carried orders, which decay slowly, may reach this part of its quota.
@@ -191,16 +188,17 @@ void CreditLedger::take_shared_allowance(Instant now, const Account& account, in
   shared_allowance_.take(shared_quota, now, std::min(token_count * order_count, max_shared_token_count));
 }
 
-// The limit rises evenly from that of excess actions at the account's share to that of fair ones at no usage. An
-// account that hovers just below its share therefore leaves the room between the two to quieter ones.
+// The limit rises from that of excess actions at the account's share to that of fair ones at no usage, with the cube of
+// the distance. An account that hovers just below its share therefore leaves the room between the two to quieter ones.
 bool CreditLedger::has_lane_credit(ActionKind kind, double share_ratio) const {
   const bool is_cancel = kind == ActionKind::cancel;
+  const double distance = 1 - std::min(share_ratio, 1.0);
   const auto get_room = [this](Priority priority) {
     return static_cast<double>(grant_.admission_limits.at(static_cast<size_t>(priority)) - admitted_count_);
   };
-  return std::lerp(get_room(is_cancel ? Priority::fair_cancel : Priority::fair_order),
-                   get_room(is_cancel ? Priority::excess_cancel : Priority::excess_order),
-                   std::min(share_ratio, 1.0)) > 0;
+  return std::lerp(get_room(is_cancel ? Priority::excess_cancel : Priority::excess_order),
+                   get_room(is_cancel ? Priority::fair_cancel : Priority::fair_order),
+                   distance * distance * distance) > 0;
 }
 
 // Weighted max-min fairness: the level at which the loads, each cut to that usage per USD, sum to `fair_ratio` of their
@@ -220,10 +218,11 @@ double CreditLedger::compute_fair_usage_per_usd(Instant now) {
     target_load += fair_ratio * loads.back().first;
     total_collateral_usd += account.collateral_usd;
   }
-  // A surge in other lanes fills the backlog before a result names its senders. The accounts that are known here must
-  // not be blamed for it.
-  double level =
-      min_backlog_share_ratio * static_cast<double>(grant_.pending_order_count) / std::max(total_collateral_usd, 1.0);
+  if (target_load == 0) return compute_quota(1);
+  // Usage in other lanes is known only from results, which a surge or a stall delays. The accounts that are known here
+  // must not be blamed for the backlog.
+  double level = min_proven_share_ratio * grant_.proven_orders_per_second * usage_decay_seconds /
+                 std::max(total_collateral_usd, 1.0);
   for (int iteration = 0; iteration < max_iteration_count; ++iteration) {
     double missing_load = target_load;
     double total_slope = 0;
@@ -231,8 +230,8 @@ double CreditLedger::compute_fair_usage_per_usd(Instant now) {
       missing_load -= std::min(load, slope * level);
       if (slope * level < load) total_slope += slope;
     }
-    if (total_slope == 0) return compute_quota(1);
     if (missing_load <= tolerance * target_load) break;
+    if (total_slope == 0) return compute_quota(1);
     level += missing_load / total_slope;
   }
   return level;
@@ -263,7 +262,7 @@ bool CreditLedger::admit_revocation(Instant now, const AccountId& id, int64_t or
   return true;
 }
 
-std::optional<Denial> CreditLedger::admit_action(Instant now, const AccountId& id, ActionKind kind, bool is_direct,
+std::optional<Denial> CreditLedger::admit_action(Instant now, const AccountId& id, ActionKind kind,
                                                  int64_t order_count) {
   if (kind == ActionKind::revocation) {
     if (admit_revocation(now, id, order_count)) return std::nullopt;
@@ -273,16 +272,9 @@ std::optional<Denial> CreditLedger::admit_action(Instant now, const AccountId& i
   const bool is_past_quota = !account.is_within_quota(kind, order_count);
   const bool is_shared = is_past_quota && (!has_floor(id) || account.floor.is_empty(floor_quota, now));
   if (is_shared && !has_shared_allowance(now, kind, order_count)) return Denial::quota;
-  const bool is_paced = grant_.pace && !(is_direct && grant_.pace->is_new);
-  const int64_t overdraft_count = is_paced ? admitted_count_ - grant_.pace->admission_limit : -1;
-  if (overdraft_count >= 0 || !has_lane_credit(kind, 1)) {
+  if (!has_lane_credit(kind, 1)) {
     const double ratio = is_shared && kind == ActionKind::registration ? 0 : compute_share_ratio(now, account, kind);
     if (!has_lane_credit(kind, ratio)) return Denial::capacity;
-    const double reserves =
-        overdraft_slope * (1 / std::clamp(ratio, min_share_ratio, 1.0) - 1) + (kind == ActionKind::cancel ? 1 : 0);
-    if (overdraft_count >= 0 &&
-        static_cast<double>(overdraft_count) >= reserves * static_cast<double>(grant_.pace->reserve_count))
-      return Denial::capacity;
   }
   // A registration is one action, whatever its slot count.
   if (is_shared) take_shared_allowance(now, account, kind == ActionKind::registration ? 1 : order_count);

@@ -47,7 +47,7 @@ class CreditLedger {
   // Returns nothing, and charges the account and the lane, if a bundle of `order_count` slots may enter the lane. A
   // bundle may overdraw a limit and leave a debt, so none is too large for an account that has a floor.
   [[nodiscard]] std::optional<Denial> admit_action(Instant now, const protocol::AccountId& id, ActionKind kind,
-                                                   bool is_direct = false, int64_t order_count = 1);
+                                                   int64_t order_count = 1);
   // Whether the account has ever had collateral.
   bool is_funded(const protocol::AccountId& id) const { return collateral_.contains(id); }
   // If not, leaders promise its orders only once an ingress has admitted them.

@@ -155,9 +155,9 @@ TEST_F(CreditLedgerTest, UnderPressureEachGetsThreeQuartersOfItsWeightedShare) {
   EXPECT_NEAR(std::reduce(rates.begin(), rates.end()), 42'000, 200);
 }
 
-TEST_F(CreditLedgerTest, PaceStopsExcessOrdersThenExcessCancelsAndNotAQuietAccount) {
+TEST_F(CreditLedgerTest, AFullWindowStopsExcessOrdersThenExcessCancelsAndNotAQuietAccount) {
   charge_block({{make_id(0), make_usd(10'000), 9'000, 9'000}, {make_id(1), make_usd(10'000), 10, 10}});
-  grant.pace = {.admission_limit = 100, .reserve_count = 20};
+  grant.admission_limits = {100, 120, 700, 720};
   ledger.set_grant(grant);
   const auto admit_all = [&](size_t index, ActionKind kind) {
     int count = 0;
@@ -262,7 +262,7 @@ TEST_F(CreditLedgerTest, ABacklogOfUnknownSendersMakesNoQuietAccountExceedItsSha
   grant.admission_limits = {0, 0, 1'000, 1'000};
   ledgers[0].set_grant(grant);
   EXPECT_EQ(ledgers[0].admit_action(now, make_id(0), ActionKind::order), Denial::capacity);
-  grant.pending_order_count = 8'000;
+  grant.proven_orders_per_second = 8'000;
   ledgers[1].set_grant(grant);
   EXPECT_EQ(ledgers[1].admit_action(now, make_id(0), ActionKind::order), std::nullopt);
 }
@@ -285,7 +285,7 @@ TEST_F(CreditLedgerTest, BundlesGetNoHigherRateThanSingleOrders) {
   for (const Instant end_time = now + 100s; now < end_time; now += 1ms) {
     for (const size_t index : {0, 1}) {
       const int64_t order_count = index == 0 ? 1 : 128;
-      if (!ledgers[index].admit_action(now, make_id(index), ActionKind::order, false, order_count))
+      if (!ledgers[index].admit_action(now, make_id(index), ActionKind::order, order_count))
         admitted_counts[index] += order_count;
     }
   }
@@ -296,11 +296,11 @@ TEST_F(CreditLedgerTest, BundlesGetNoHigherRateThanSingleOrders) {
 TEST_F(CreditLedgerTest, AnUnfundedAccountsBundleLeavesTheAllowanceOfRegistrations) {
   grant.lane_count = 21;
   ledgers[0].set_grant(grant);
-  EXPECT_EQ(ledgers[0].admit_action(now, make_id(0), ActionKind::order, false, 128), Denial::quota);
+  EXPECT_EQ(ledgers[0].admit_action(now, make_id(0), ActionKind::order, 128), Denial::quota);
   int admitted_count = 0;
-  while (!ledgers[0].admit_action(now, make_id(0), ActionKind::order, false, 14)) ++admitted_count;
+  while (!ledgers[0].admit_action(now, make_id(0), ActionKind::order, 14)) ++admitted_count;
   EXPECT_EQ(admitted_count, 3);
-  EXPECT_EQ(ledgers[0].admit_action(now, make_id(1), ActionKind::registration, false, 3), std::nullopt);
+  EXPECT_EQ(ledgers[0].admit_action(now, make_id(1), ActionKind::registration, 3), std::nullopt);
 }
 
 }  // namespace

@@ -17,20 +17,15 @@ inline constexpr size_t stage_count = 4;
 enum class Priority : uint8_t { excess_order, excess_cancel, fair_order, fair_cancel };
 inline constexpr size_t priority_count = 4;
 
-// The rate limit of a lane under pressure. The further an account is below its fair share, the more reserves it may
-// overdraw, and a cancel may overdraw one more.
-struct Pace {
-  int64_t admission_limit = 0;
-  int64_t reserve_count = 0;
-  // While clients are leaving the direct path, it does not apply to their orders, which a leader may have promised.
-  bool is_new = false;
-};
+// By Priority: an action is admitted while the lane has admitted fewer orders than this since the process started.
+using AdmissionLimits = std::array<int64_t, priority_count>;
+
+// Bounds Grant::min_batch_interval.
+inline constexpr Duration max_batch_interval = 8ms;
 
 // Each grant replaces the previous one.
 struct Grant {
-  // By Priority: an action is admitted while the lane has admitted fewer orders than this since the process started.
-  std::array<int64_t, priority_count> admission_limits{};
-  std::optional<Pace> pace;
+  AdmissionLimits admission_limits{};
   // How many promised orders may be missing from the lanes at once, since this validator could carry them all.
   int64_t promise_limit = 0;
   // Set while the validator is under pressure.
@@ -38,8 +33,8 @@ struct Grant {
   Duration min_batch_interval{};
   bool is_network_busy = false;
   size_t lane_count = 1;
-  // In all lanes, and not yet final or verified. No result has said which accounts sent them.
-  int64_t pending_order_count = 0;
+  // What all lanes together have recently been shown to carry.
+  double proven_orders_per_second = 0;
 };
 
 }  // namespace tuvalo::flow

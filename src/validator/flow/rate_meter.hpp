@@ -17,6 +17,7 @@ class RateMeter {
     const double sample = static_cast<double>(count - std::exchange(count_, count)) / (elapsed / 1.0s);
     per_second_ -= std::expm1(-1.0 * elapsed / time_constant_) * (sample - per_second_);
   }
+  void set_time_constant(Duration time_constant) { time_constant_ = time_constant; }
   // Leaves the rate as it is.
   void set_count(int64_t count) { count_ = count; }
   int64_t get_count() const { return count_; }

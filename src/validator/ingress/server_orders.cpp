@@ -78,7 +78,7 @@ std::optional<AdmissionRefusal> Server::admit(Session& session, const crypto::Pl
   if (const auto refusal = expiry_window_.check_expiry(summary->expiry)) return refusal;
   const size_t order_count = plain->get_slot_count();
   const std::optional<flow::Denial> denial =
-      credits_.admit_action(now, summary->account, summary->kind, !needs_promise, static_cast<int64_t>(order_count));
+      credits_.admit_action(now, summary->account, summary->kind, static_cast<int64_t>(order_count));
   if (denial == flow::Denial::quota) return AdmissionRefusal::account_quota;
   const bool is_rationed = denial || credits_.is_rationed(now, summary->account);
   if (is_rationed) close_direct_path(session, now);

@@ -86,7 +86,8 @@ void VerificationService::on_tick(Instant now, const consensus::Consensus& conse
   scheduler.set_typical_backlog(std::chrono::milliseconds(median_ms));
   scheduler.set_window(
       std::max(min_window_order_count, static_cast<size_t>(dispatcher_.get_items_per_second() * window_seconds)));
-  scheduler.set_network_delay(network_delay);
+  // Verdicts and witnesses come over the peers' links, so a queue on this validator's own does not delay them.
+  scheduler.set_network_delay(peers.compute_reported_network_delay());
   scheduler.on_tick(now);
   witnesses_.set_quorum_round_trip(peers.get_quorum_round_trip());
   witnesses_.set_network_delay(network_delay);

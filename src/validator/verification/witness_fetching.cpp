@@ -82,12 +82,19 @@ void WitnessPool::on_reply(ValidatorIndex sender, const WitnessReply& reply) {
   if (outcome == RequestOutcome::succeeded) start_match(*entry, *reply.witnesses);
 }
 
+// A reply would wait behind them on this validator's link, and delay the batches that follow.
+bool WitnessPool::are_pushed_copies_queued(const Hash& digest) const {
+  const auto found = entries_.find(digest);
+  return found != entries_.end() && found->second.batch->header.lane == ranking_.get_own_index() &&
+         now_ - found->second.arrival_time < get_queue_allowance();
+}
+
 void WitnessPool::on_request(ValidatorIndex sender, const WitnessRequest& request) {
   if (request.digests.size() > request_limits.max_requests_per_peer) return;
   for (const Hash& digest : request.digests) {
     if (serve_quota_.get_remaining_bytes(now_, sender) == 0) return;
     if (const protocol::WitnessesPtr witnesses = find_witnesses(digest)) {
-      send_reply(sender, digest, witnesses);
+      send_reply(sender, digest, are_pushed_copies_queued(digest) ? nullptr : witnesses);
     } else if (load_counts_[sender] < request_limits.max_requests_per_peer) {
       ++load_counts_[sender];
       commands_.emplace_back(LoadWitnesses{digest, sender});

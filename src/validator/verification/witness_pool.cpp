@@ -24,6 +24,7 @@ constexpr Duration max_hedge_margin = 50ms;
 
 // Twice this is shorter than the timeout of a round whose block gets no votes.
 constexpr Duration stalled_block_timeout = 50ms;
+constexpr Duration max_queue_allowance = 500ms;
 // It doubles with each failed block.
 constexpr Duration min_distrust_duration = 1min;
 constexpr Duration max_distrust_duration = 4h;
@@ -86,9 +87,11 @@ void WitnessPool::distrust_lane(ValidatorIndex lane) {
   distrusts_[lane] = {now_ + duration, duration};
 }
 
+// The estimate can grow faster than time passes while a vote that lacks witnesses stops the chain.
+Duration WitnessPool::get_queue_allowance() const { return std::min(2 * network_delay_, max_queue_allowance); }
+
 void WitnessPool::watch_batch(const Hash& digest, bool is_last_check) {
-  watched_batches_.push_back(
-      {now_ + stalled_block_timeout + quorum_round_trip_ + 2 * network_delay_, digest, is_last_check});
+  watched_batches_.push_back({now_ + stalled_block_timeout + quorum_round_trip_, digest, is_last_check});
 }
 
 bool WitnessPool::has_earlier_key(const Entry& entry) const {
@@ -97,7 +100,9 @@ bool WitnessPool::has_earlier_key(const Entry& entry) const {
 
 void WitnessPool::check_stalled_batches() {
   std::vector<Entry*> repeated;
-  for (; !watched_batches_.empty() && watched_batches_.front().deadline <= now_; watched_batches_.pop_front()) {
+  // A queue that formed after the proposal delays an honest lane's witnesses too.
+  const Instant due_time = now_ - get_queue_allowance();
+  for (; !watched_batches_.empty() && watched_batches_.front().deadline <= due_time; watched_batches_.pop_front()) {
     const auto [deadline, digest, is_last_check] = watched_batches_.front();
     Entry* entry = find_entry(digest);
     if (entry == nullptr || is_behind_finalized_tip(*entry)) continue;
@@ -123,7 +128,7 @@ void WitnessPool::acquire_witnesses(Entry& entry) {
 void WitnessPool::on_batch(Instant now, const protocol::BatchPtr& batch) {
   now_ = now;
   const Hash& digest = batch->header.hash;
-  entries_.try_emplace(digest, Entry{batch});
+  entries_.try_emplace(digest, Entry{batch, now});
   const auto found = early_reports_.find(digest);
   if (found == early_reports_.end()) return;
   const std::vector<EarlyReport> reports = std::move(found->second);

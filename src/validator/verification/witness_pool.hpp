@@ -124,6 +124,7 @@ class WitnessPool {
   enum class Durability : uint8_t { none, logged, synced };
   struct Entry {
     protocol::BatchPtr batch;
+    Instant arrival_time;
     protocol::WitnessesPtr witnesses;
     protocol::WitnessesPtr unmatched;  // while a MatchWitnesses has no answer
     std::vector<protocol::ValidatorIndex> reporters;
@@ -171,6 +172,8 @@ class WitnessPool {
 
   // Defined in witness_pool.cpp.
   Entry* find_entry(const protocol::Hash& digest);
+  Duration get_queue_allowance() const;
+  bool are_pushed_copies_queued(const protocol::Hash& digest) const;
   bool is_behind_finalized_tip(const Entry& entry) const;
   bool is_checker(const Entry& entry) const;
   void start_match(Entry& entry, const protocol::WitnessesPtr& witnesses);

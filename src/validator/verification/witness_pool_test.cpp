@@ -18,7 +18,7 @@ class WitnessPoolTest : public testing::Test {
   BatchPtr make_batch(size_t position = 10) {
     for (uint32_t epoch = 1;; ++epoch) {
       const protocol::Hashed header(
-          protocol::BatchHeader{protocol::Epoch(epoch), 1, tip.sequence + 1, tip.digest, body.compute_digest()});
+          protocol::BatchHeader{protocol::Epoch(epoch), tip.lane, tip.sequence + 1, tip.digest, body.compute_digest()});
       if (ranking.get_rank_list(header.hash).own_position != position) continue;
       auto batch = std::make_shared<const protocol::Batch>(protocol::Batch{header, {}, body});
       tip = batch->get_tip();
@@ -130,6 +130,36 @@ TEST_F(WitnessPoolTest, AGuardFetchesBeforeTheRoundTimesOutWhileTheNetworkDelayK
   now += 100ms;
   pool.set_network_delay(100ms);
   EXPECT_EQ(take_commands<LoadWitnesses>().size(), 1);
+}
+
+TEST_F(WitnessPoolTest, AQueueThatFormsAfterTheProposalDelaysTheDistrustOfALane) {
+  const BatchPtr batch = make_batch();
+  pool.require_block(now, block, std::array{batch});
+  const auto run_ticks = [&](Duration duration) {
+    for (const Instant end_time = now + duration; now < end_time; now += 4ms) pool.on_tick(now);
+  };
+  run_ticks(80ms);
+  pool.set_network_delay(1h);
+  run_ticks(400ms);
+  EXPECT_TRUE(pool.is_proposable(*batch));
+  run_ticks(200ms);
+  EXPECT_FALSE(pool.is_proposable(*batch));
+}
+
+TEST_F(WitnessPoolTest, ALaneSendsNoSecondCopyOfWitnessesWhileTheFirstIsQueued) {
+  tip.lane = 0;
+  const BatchPtr batch = make_batch();
+  const protocol::Hash digest = batch->header.hash;
+  pool.on_batch(now, batch);
+  pool.on_witnesses_matched(digest, witnesses);
+  const auto is_served = [&](Duration delay) {
+    pool.on_message(now += delay, 5, WitnessRequest{{digest}});
+    return std::get<WitnessReply>(take_commands<SendWitnessMessage>().at(0).message).witnesses.has_value();
+  };
+  EXPECT_TRUE(is_served(0ms));
+  pool.set_network_delay(1h);
+  EXPECT_FALSE(is_served(100ms));
+  EXPECT_TRUE(is_served(400ms));
 }
 
 TEST_F(WitnessPoolTest, WitnessesThatMissTheirEntriesAreNeitherProposedNorFetchedAgain) {
