@@ -30,3 +30,4 @@ refusal must change nothing.
 
 Release 0.5.0 buffered ids behind a Bloom filter and merged them into one vector, which is what stalled a block. A chunk takes 512 bytes, also for an account with two runs.
 About half of the remaining difference is the margin record of [X60](../bugs/x60-funding-counts-bid-without-margin.md).
+With pegs and the larger `PlaceOrder`, the ratios became 0.87 and 0.83.

@@ -64,5 +64,6 @@ The ingress, the core and the peer threads took 8.5 more, since each of two vali
 | Strip and restore padding with `memcpy`. GCC 12 copied a `std::span` byte by byte | 0.085 in the peer threads | yes |
 | Hold checks up to 5 ms to fill a task, unless a block waits for them | None with two validators, whose batches fill the lanes. By count, a batch of four signatures, as with 21 validators, costs twice as much alone. Not measured | yes |
 | Log the form without padding | It would save 150 of 410 bytes and about 0.15 µs. But a record's size would show the number of bundles to whoever has the disk, which the padded updates and snapshots hide | not built |
+| Gather 512 KiB for a write of the log instead of 128 | The log thread took 0.61 against 0.65, within the noise, and a vote would wait for more bytes | no |
 | `O_DIRECT` for the log | About 0.3, at the costs in [batch-log.md](batch-log.md) | not built |
 | `-O3` without frame pointers in the exchange | 1-6% of the corpus's replay, within the noise | no |

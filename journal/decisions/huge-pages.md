@@ -25,3 +25,6 @@ Measured with `thp:always`, side by side on one core of a loaded Zen 5, except t
 | The replica's apply, ms | 3.42 | 2.79 |
 | A taker behind 4 million cancelled orders of 40 accounts; of 40,000, ms | 148; 194 | 87; 156 |
 | `tuvalo replay` of the corpus, with the arena: page faults; speed | 11,030 | 1,810; 4% faster |
+
+In a running validator, `apply_action` fell from 0.32 to 0.18 µs per order, with the new prefetches. The two threads had about six faults in 6 s, as the state grew and a snapshot was encoded, and **each took 12 ms**,
+presumably because the hypervisor had to map that memory first. That took back most of the gain in so short a run, and it confirms that no thread on the promise path should use huge pages.

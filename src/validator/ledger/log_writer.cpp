@@ -5,9 +5,7 @@ namespace tuvalo::ledger {
 // Over 20 s of bodies at 400,000 orders/s.
 constexpr size_t max_queued_bytes = size_t{4} << 30;
 constexpr size_t record_overhead_bytes = 4 << 10;
-// Batches and witnesses are written apart, and a write of 256 KiB costs the kernel a third as much per byte as a small
-// one.
-constexpr size_t large_queue_bytes = 512 << 10;
+constexpr size_t large_queue_bytes = 128 << 10;
 constexpr Duration write_timeout = 3s;
 
 void LogWriter::append(Record record) {
