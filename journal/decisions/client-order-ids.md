@@ -26,6 +26,7 @@ refusal must change nothing.
 | Chunks of 16 with sentinels, so that no loop's length varies | 0.84 | 0.80 |
 | The same, without prefetching small books | 0.89 | 0.82 |
 | **The same on [huge pages](huge-pages.md)** | 0.93-0.94 | 0.86-0.97 |
+| Instead of chunks: a buffer of 64 isolated ids behind a Bloom filter, before the B-tree, without huge pages | 0.89 | 0.87; not kept |
 | Counting the 16 runs instead of a binary search | 0.88 | 0.82; not kept |
 
 Release 0.5.0 buffered ids behind a Bloom filter and merged them into one vector, which is what stalled a block. A chunk takes 512 bytes, also for an account with two runs.

@@ -4,7 +4,7 @@
 
 Bundles, heartbeats, pruning, the bridge and makers' features all change signed or stored bytes, and must share one protocol version. This
 entry fixes the formats together, so that a later part needs no second rewrite of both SDKs. The sizes are arithmetic. **What was built differs:** see [bundles](bundle-format.md),
-[heartbeats](heartbeats.md), [segments](history-segments.md) and [the bridge](bridge-process.md). Makers' features are not built.
+[heartbeats](heartbeats.md), [segments](history-segments.md), [the bridge](bridge-process.md), [protection](maker-protection.md), [pegs](pegged-orders.md) and [linked orders](linked-orders.md).
 
 ## Bundles
 
