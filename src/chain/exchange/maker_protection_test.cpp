@@ -6,7 +6,6 @@ namespace {
 
 using namespace protocol;
 using testing::ElementsAre;
-using testing::IsEmpty;
 
 class MakerProtectionTest : public VenueTest {
  protected:
