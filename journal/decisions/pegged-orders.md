@@ -44,3 +44,9 @@ Two pegged orders never cross, since they share the reference. So a crossed book
 
 Stored updates, snapshots and gateway journals hold `PlaceOrder`, so the new fields follow a marker byte and are absent while unset. A new action would have needed a second accepted event and a second view in every client.
 The cost is that the struct grew from 48 to 88 bytes in memory.
+
+## What plain orders pay
+
+On the matching corpus's `normal` trace, whose fills stay exact, callgrind counts 237.7M instructions in `Exchange::apply` with all the new order types, against 224.2M before: 6% more. Most of it is in a placement: the tests of the new fields, the
+copy of the larger event, and the second tree's best price. The medians of 21 alternating runs on a loaded machine were 2.83M events/s against 2.91M, and 2.79M against 2.71M on `flash-crash`, so the noise hides it. Both builds predate the
+[chunks of used ids](client-order-ids.md). Prefetching the replay's next 32 events, which grew with the struct, gave -6% and +20% on the two traces in such a run, and was not kept.
