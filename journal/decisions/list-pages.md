@@ -39,6 +39,8 @@ If that rule were ever broken, a read would be wrong for at most 0.9 s, and vali
 - A read of a busy large account carries up to 19 certificates, and always its used ids, at 16 bytes per run.
 - A merged list can name ids that the chain forgot within the last 0.9 s. They were used.
 - Reads are now served on the ingress's loop, so the shared read quota moved there from the ledger.
+- Only heartbeats serve reads now, and a validator gets them by executing blocks. One that restarted in a halt within 18 blocks of a snapshot, which is 9% of restarts, would have lacked
+  some accounts for the whole halt. So a snapshot is stored one period after its block. Heartbeats for all accounts in the block after a snapshot would have cost 40 ms each time.
 
 ## What was deleted, and what stays
 

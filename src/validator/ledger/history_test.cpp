@@ -248,7 +248,7 @@ TEST_F(HistoryTest, PeerCannotPassAnUpdateOffAsPadding) {
 }
 
 TEST_F(HistoryTest, BackfillWaitsForAStoppedPeerThatMayHoldTheOnlyCopy) {
-  cluster.run_to_height(130);
+  cluster.run_to_height(140);
   withhold_part(HistoryPart::results, 2);
   cluster.validators[2].kill();
   replace_disk(validator);
@@ -260,7 +260,7 @@ TEST_F(HistoryTest, BackfillWaitsForAStoppedPeerThatMayHoldTheOnlyCopy) {
 }
 
 TEST_F(HistoryTest, HeightsThatEveryPeerLacksAreReportedAndEndTheBackfill) {
-  cluster.run_to_height(130);
+  cluster.run_to_height(140);
   withhold_part(HistoryPart::results, 3);
   replace_disk(validator);
   ASSERT_TRUE(wait_until_healthy(validator));

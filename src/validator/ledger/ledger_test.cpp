@@ -73,15 +73,26 @@ TEST_F(LedgerTest, CertifiesAndStoresEveryBlockAcrossEpochsWithoutFetching) {
   }
 }
 
-TEST_F(LedgerTest, RestartReplaysOnlyTheBlocksAfterTheNewestSnapshot) {
+// The replayed blocks hold a heartbeat of every account, without which no read could be proven.
+TEST_F(LedgerTest, RestartInAHaltJustAfterASnapshotHeightReplaysAHeartbeatPeriod) {
   cluster.run_to_height(2 * TradingChain::snapshot_blocks + 10);
+  cluster.is_halted = true;
+  cluster.run_for(2s);
+  validator.kill();
+  validator.start();
+  ASSERT_TRUE(wait_until_all_current());
+  EXPECT_EQ(validator.get_counters().replayed_block_count, TradingChain::snapshot_blocks + 10);
+}
+
+TEST_F(LedgerTest, RestartReplaysOnlyTheBlocksAfterTheNewestSnapshot) {
+  cluster.run_to_height(2 * TradingChain::snapshot_blocks + 20);
   cluster.is_halted = true;
   cluster.run_for(2s);
   validator.kill();
   validator.start();
   EXPECT_FALSE(validator.ledger->get_status().is_caught_up);
   ASSERT_TRUE(wait_until_all_current());
-  EXPECT_EQ(validator.get_counters().replayed_block_count, 10);
+  EXPECT_EQ(validator.get_counters().replayed_block_count, 20);
   EXPECT_EQ(validator.get_counters().fetched_block_count, 0);
 }
 

@@ -4,6 +4,7 @@
 
 #include <atomic>
 
+#include "protocol/heartbeat.hpp"
 #include "storage/format.hpp"
 #include "storage/padding.hpp"
 
@@ -100,8 +101,15 @@ void Snapshotter::apply(const ExecutedBlock& block, bool is_outdated) {
       context_.runners.replica, std::move(work),
       [this, header = block.opened->block, removal_count = removal_count_](std::shared_ptr<const Bytes> encoding) {
         --backlog_block_count_;
-        if (encoding != nullptr) store_snapshot(header, std::move(encoding), removal_count);
+        if (encoding != nullptr || (held_ && is_heartbeat_superseded(held_->block->time_ms, header->time_ms)))
+          store_held_snapshot();
+        if (encoding != nullptr) held_ = {header, std::move(encoding), removal_count};
       });
+}
+
+void Snapshotter::store_held_snapshot() {
+  if (const std::optional<HeldSnapshot> held = std::exchange(held_, std::nullopt))
+    store_snapshot(held->block, held->encoding, held->removal_count);
 }
 
 void Snapshotter::store_snapshot(BlockPtr block, std::shared_ptr<const Bytes> encoding, uint64_t removal_count) {

@@ -38,6 +38,15 @@ class Snapshotter {
   void remove_snapshots();
 
  private:
+  // A snapshot is stored only a heartbeat period after its block, or when the next one is taken. A validator that restarts
+  // in a halt then executes a heartbeat of every account again, and can prove reads.
+  struct HeldSnapshot {
+    protocol::BlockPtr block;
+    std::shared_ptr<const Bytes> encoding;
+    uint64_t removal_count = 0;
+  };
+
+  void store_held_snapshot();
   void store_snapshot(protocol::BlockPtr block, std::shared_ptr<const Bytes> encoding, uint64_t removal_count);
   // These two run on the replica runner.
   std::shared_ptr<Checkpoint> read_checkpoint(protocol::Height height);
@@ -47,6 +56,7 @@ class Snapshotter {
 
   Context& context_;
   std::vector<catch_up::SnapshotOffer> offers_;
+  std::optional<HeldSnapshot> held_;
   size_t backlog_block_count_ = 0;
   size_t unwritten_snapshot_count_ = 0;
   uint64_t removal_count_ = 0;  // a snapshot that was begun before a removal is not written after it
