@@ -5,6 +5,7 @@ import { equalBytes } from "@noble/curves/utils.js";
 
 import { BundleQueue } from "./bundle-queue.js";
 import { BundleSigner } from "./bundle-signer.js";
+import { stallAgeMs } from "./chain-head.js";
 import { DropProver } from "./drop-prover.js";
 import { toError, UnknownEpochError, UnsupportedVersionError, VerificationError } from "./errors.js";
 import { MarketsMonitor } from "./markets-monitor.js";
@@ -177,7 +178,9 @@ export class AccountClient implements SessionHandler {
     }
     // A direct client wants the sooner answer. In a stall no heartbeat comes.
     const needsStatements =
-      !this.updateChecker.heartbeats.isRegistered || this.sender.isDirect || this.session.isStalled;
+      !this.updateChecker.heartbeats.isRegistered ||
+      this.sender.isDirect ||
+      (this.session.isStalled && performance.now() - head.verifiedAtMs > stallAgeMs);
     if (needsStatements && !this.isProvingDrop && !this.tracker.hasGap && this.tracker.hasOrderExpiredAt(head.height))
       void this.proveDrop();
     if (link !== undefined) this.updateChecker.onTick();

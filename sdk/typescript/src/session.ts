@@ -37,6 +37,8 @@ const maxExcusedStallMs = 2000;
 // The mean time for which a client stays with a validator that has lost its quorum. Its word could be false, but then the
 // check for a lag causes one move sooner.
 const haltMoveIntervalMs = 16_000;
+// Recent blocks follow the return of a quorum within half of this. Without it, all clients would move just then.
+const haltRecoveryTimeoutMs = 6000;
 const maxTimeoutFactor = 32;
 const timeoutFactorHalfLifeMs = 30_000;
 // After this many validators in a row were silent, the rest are tried concurrently.
@@ -77,8 +79,8 @@ export class Session {
 
   private readonly abortController = new AbortController();
   private readonly lagMonitor = new LagMonitor(Date.now(), performance.now());
-  private readonly haltTimeoutMs = haltMoveIntervalMs * (0.5 + Math.random());
-  private isQuorumLost = false;
+  /** Set once the validator has reported a lost quorum in this stall, which is no reason to move until then. */
+  private haltEndTimeMs: number | undefined;
   private connectTimeoutCount = 0;
   private ticker: NodeJS.Timeout | undefined;
   private attemptedLink: ValidatorLink | undefined;
@@ -123,7 +125,7 @@ export class Session {
 
   /** The validator says that no block can come, so orders cannot end. The first heartbeat after the halt is pushed. */
   get isHalted(): boolean {
-    return this.isQuorumLost && this.isStalled;
+    return this.haltEndTimeMs !== undefined && this.isStalled;
   }
 
   /** The head is old or a status is overdue, however far the failover timeouts have backed off. It shows no halt. */
@@ -226,6 +228,7 @@ export class Session {
     if (this.isStopped) return 0;
     const link: ValidatorLink = new ValidatorLink(this.context, (message) => this.handleMessage(link, message), true);
     this.attemptedLink = link;
+    this.haltEndTimeMs = undefined;
     this.validator = validator;
     try {
       await link.open(validator.addresses.client, validator.consensusKey, this.scaleTimeout(connectTimeoutMs));
@@ -282,7 +285,6 @@ export class Session {
   private handleStatus(link: ValidatorLink, status: MessageOf<"status">): void {
     this.probeTimeMs = undefined;
     this.statusEpoch = status.epoch;
-    this.isQuorumLost = status.isQuorumLost;
     try {
       if (status.certificate !== undefined) {
         this.addCertificate(status.certificate, false);
@@ -292,6 +294,7 @@ export class Session {
     } finally {
       const nowMs = performance.now();
       this.head.addStatus(status.height, status.ageMs, nowMs);
+      this.updateHaltEndTime(status.isQuorumLost, nowMs);
       if (!this.isSynchronized) this.updateSynchronization(link);
       // The validator may be cut off from a chain that goes on.
       const isExcused = this.answers.hasPreconfirmationSince(this.activeTimeMs - stallAgeMs);
@@ -299,13 +302,21 @@ export class Session {
       const waitMs = nowMs - Math.max(this.head.verifiedAtMs, this.connectedAtMs, this.transferAtMs);
       if (waitMs > timeoutMs) {
         this.stallHeight = this.head.height;
-        if (!status.isQuorumLost || waitMs > this.haltTimeoutMs)
+        if (nowMs >= (this.haltEndTimeMs ?? 0))
           this.link?.close(new Error(`no result above height ${this.head.height} for ${timeoutMs} ms`));
       } else if (this.head.isAgeOverstated && nowMs - this.connectedAtMs > this.scaleTimeout(stallAgeMs)) {
         this.link?.close(new TimeoutError(`it gives an age of ${status.ageMs} ms for a new block`));
       }
     }
     this.checkLag(link);
+  }
+
+  private updateHaltEndTime(isQuorumLost: boolean, nowMs: number): void {
+    const jitter = 0.5 + Math.random();
+    if (isQuorumLost) this.haltEndTimeMs ??= nowMs + jitter * haltMoveIntervalMs;
+    else if (this.haltEndTimeMs === undefined || !this.isStalled) this.haltEndTimeMs = undefined;
+    else if (this.haltEndTimeMs > nowMs + 1.5 * haltRecoveryTimeoutMs)
+      this.haltEndTimeMs = nowMs + jitter * haltRecoveryTimeoutMs;
   }
 
   private checkPushedHead(link: ValidatorLink, ageSampleIntervalMs: number): void {
@@ -323,6 +334,7 @@ export class Session {
     // It backs off from the second timeout, since a client that is itself too slow sees a lag at every validator.
     this.lagMonitor.confirmationDelayMs = 0.3 * connectTimeoutMs * Math.max(2, this.timeoutFactor);
     if (height === 0n || !this.lagMonitor.detectLag(Number(timeMs), ageMs, nowMs)) return;
+    if (this.head.isStalled) this.stallHeight = height;
     link.close(
       new TimeoutError(
         `it shows no recent block: height ${height} is too old by the client's clock, and has the age ${ageMs} ms`,

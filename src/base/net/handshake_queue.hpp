@@ -26,6 +26,7 @@ class HandshakeQueue {
   // `has_started` says that this end has already sent its first message.
   void add_step(Step step, bool has_started);
   void discard_steps();
+  size_t get_step_count() const { return first_steps_.size() + later_steps_.size() + running_count_; }
 
  private:
   void start_steps();

@@ -123,6 +123,9 @@ class Network {
   [[nodiscard]] virtual Result<std::unique_ptr<Listener>> listen(ListenOptions options, AcceptHandler on_accept) = 0;
   // Calls `on_connect` exactly once, unless the runtime stops first.
   virtual void connect(ConnectOptions options, ConnectHandler on_connect) = 0;
+  // Whether a new handshake would wait for this process's own threads. A caller with many connections to open, or with
+  // a timeout that leads to another attempt, should then wait.
+  virtual bool has_handshake_backlog() const { return false; }
   // Moves a connection that is not started yet to this network. Unlike the rest, call it on the connection's own loop.
   // `on_adopted` gets its replacement on this network's loop.
   virtual void adopt(ConnectionPtr connection, AcceptHandler on_adopted) = 0;

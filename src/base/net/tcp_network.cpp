@@ -10,6 +10,7 @@ namespace tuvalo::net {
 
 // One loop may dial without an identity, with that for peers and with that for verifiers.
 constexpr size_t max_client_context_count = 3;
+constexpr Duration starting_duration = 2ms;
 
 class TcpNetwork::Acceptor : public std::enable_shared_from_this<Acceptor> {
  public:
@@ -136,10 +137,17 @@ void TcpNetwork::connect(ConnectOptions options, ConnectHandler on_connect) {
     if (!socket) return on_connect(tl::unexpected(std::move(socket.error())));
     on_connect(add_connection(std::move(*socket), limits)->create_handle());
   };
+  ++starting_count_;
   loop_.post([this, options = std::move(options), on_finish = std::move(on_finish)] {
     std::make_shared<Handshake>(loop_, handshake_queue_, get_client_context(options.identity), on_finish)
         ->start_as_client(options, resolver_);
+    // A host that does not answer must not count as a backlog.
+    loop_.post_after(starting_duration, [this] { --starting_count_; });
   });
+}
+
+bool TcpNetwork::has_handshake_backlog() const {
+  return starting_count_ + handshake_queue_.get_step_count() >= 2 * HandshakeQueue::max_running_count;
 }
 
 void TcpNetwork::adopt(ConnectionPtr connection, AcceptHandler on_adopted) {

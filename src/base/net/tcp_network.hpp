@@ -1,6 +1,7 @@
 // The Network of an EventLoop: listeners and outgoing connections over TCP.
 #pragma once
 
+#include <atomic>
 #include <map>
 
 #include "net/handshake_queue.hpp"
@@ -15,6 +16,7 @@ class TcpNetwork final : public Network {
 
   [[nodiscard]] Result<std::unique_ptr<Listener>> listen(ListenOptions options, AcceptHandler on_accept) override;
   void connect(ConnectOptions options, ConnectHandler on_connect) override;
+  bool has_handshake_backlog() const override;
   void adopt(ConnectionPtr connection, AcceptHandler on_adopted) override;
 
   // Releases every connection's handlers, which may be all that keeps it alive, and the queued handshakes.
@@ -29,6 +31,7 @@ class TcpNetwork final : public Network {
 
   EventLoop& loop_;
   HandshakeQueue handshake_queue_;
+  std::atomic<size_t> starting_count_ = 0;  // Outgoing connections that are on their way to `handshake_queue_`.
   Resolver& resolver_;
   TransferBuffers buffers_;
   std::map<std::optional<TlsCertificate>, TlsContext> client_contexts_;

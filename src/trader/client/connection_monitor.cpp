@@ -126,8 +126,9 @@ ConnectionMonitor::Deadline ConnectionMonitor::find_earliest_deadline(const Dema
   if (demand.is_stalled) {
     const Instant start_time = std::max(connect_time_, demand.stall_time);
     const Instant excused_time = std::clamp(preconfirmation_time_, start_time, start_time + max_excused_stall);
-    earliest = std::min(earliest, {excused_time + std::max(scale(timeouts_.stall), demand.min_stall_timeout),
-                                   MonitorAction::leave_stalled});
+    earliest = std::min(earliest,
+                        {std::max(excused_time + scale(timeouts_.stall), demand.halt_end_time.value_or(Instant::min())),
+                         MonitorAction::leave_stalled});
   }
   if (first_refusal_time_ && last_refusal_time_ - *first_refusal_time_ >= scale(max_refusal_streak)) {
     earliest = std::min(earliest, {last_refusal_time_, MonitorAction::leave_refusing});

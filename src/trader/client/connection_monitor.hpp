@@ -14,8 +14,8 @@ struct Demand {
   Instant stall_time;                         // When `is_stalled` last became true. A brief stall is no reason to move.
   std::optional<Duration> schedule_interval;  // Set while the validator should push a leader schedule this often.
   std::optional<Instant> leader_frame_time;   // The latest on a link to another validator. Set if one is open.
-  bool needs_new_head = false;   // The validator is about to be left for its lag, and a status may still prevent that.
-  Duration min_stall_timeout{};  // Set while the validator says that no other one can have a newer block.
+  bool needs_new_head = false;  // The validator is about to be left for its lag, and a status may still prevent that.
+  std::optional<Instant> halt_end_time{};  // A stall is no reason to move until then.
 };
 
 TUVALO_NAMED_ENUM(MonitorAction, none, send_probe, probe_all_validators, leave_silent, leave_unconfirmed, leave_stalled,

@@ -23,6 +23,7 @@ constexpr Duration stable_connection_age = 1s;
 constexpr size_t immediate_retry_count = 8;
 // After this many failures in a row, a client that was connected doubts the consensus keys that it knows.
 constexpr size_t stale_key_failure_count = 64;
+constexpr Duration backlog_retry_delay = 100ms;
 constexpr Duration first_retry_delay = 5ms;
 constexpr size_t failures_per_doubling = 8;
 constexpr size_t max_retry_exponent = 7;
@@ -44,6 +45,10 @@ std::vector<protocol::ValidatorInfo> Connector::get_ranked_validators() {
 }
 
 Instant Connector::get_next_deadline(bool is_urgent) const {
+  return std::max(get_attempt_time(is_urgent), backlog_end_time_);
+}
+
+Instant Connector::get_attempt_time(bool is_urgent) const {
   if (primary_) return Instant::max();
   if (attempts_.empty()) return attempt_time_ + retry_delay_;
   const bool has_open_attempt = std::ranges::any_of(attempts_, &Link::has_connected);
@@ -68,6 +73,11 @@ void Connector::set_next_target(protocol::ValidatorIndex validator) {
 
 void Connector::poll(bool is_urgent, Duration connect_timeout) {
   if (context_.get_now() < get_next_deadline(is_urgent)) return;
+  // The attempt would time out in this process's own queue, and its hedges would lengthen that queue.
+  if (context_.environment.loop.get_network().has_handshake_backlog()) {
+    backlog_end_time_ = context_.get_now() + context_.add_jitter(backlog_retry_delay);
+    return;
+  }
   if (is_urgent) return open_next_attempt(connect_timeout);
   const Duration min_timeout = context_.head.has_head()
                                    ? idle_connect_timeout_factor * context_.options.timeouts.connect

@@ -31,6 +31,7 @@ class Connector {
   bool release(Link& link);
 
  private:
+  Instant get_attempt_time(bool is_urgent) const;
   void open_next_attempt(Duration connect_timeout);
 
   Context& context_;
@@ -44,6 +45,7 @@ class Connector {
   size_t failure_count_ = 0;
   Duration retry_delay_{};
   Instant attempt_time_ = Instant::min();
+  Instant backlog_end_time_ = Instant::min();
 };
 
 }  // namespace tuvalo::client

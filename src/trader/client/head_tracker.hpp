@@ -31,6 +31,7 @@ class HeadTracker {
   void on_halt() { is_halted_ = true; }
 
   bool is_halted() const { return is_halted_; }
+  bool has_advanced_since(Instant time) const { return advanced_at_ > time; }
   bool has_head() const { return height_.value > 0; }
   protocol::Height get_height() const { return height_; }
   uint64_t get_time_ms() const { return time_ms_; }

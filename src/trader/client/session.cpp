@@ -81,7 +81,7 @@ void Session::set_timer(Instant deadline) {
 }
 
 bool Session::is_urgent() const {
-  const bool is_halted = state_ == ClientState::stalled && min_stall_timeout_ > Duration::zero();
+  const bool is_halted = state_ == ClientState::stalled && halt_end_time_;
   return (orders_.get_unresolved_count() > 0 && !is_halted) || reader_.is_busy() || is_stall_doubtful();
 }
 
@@ -95,7 +95,7 @@ Demand Session::get_demand() {
           leader_links_.is_usable() ? std::optional(block_interval_) : std::nullopt,
           leader_links_.get_frame_time(),
           lag_monitor_.is_confirming(context_.get_now()),
-          min_stall_timeout_};
+          halt_end_time_};
 }
 
 void Session::poll() {
@@ -220,6 +220,7 @@ void Session::adopt_primary(Link& link) {
   orders_.record_move();
   ++primary_count_;
   is_primary_new_ = true;
+  halt_end_time_.reset();
   login_retries_.clear();
   for (Account& account : context_.accounts) account.heartbeats.on_logout();
   if (primary_count_ > 1) lag_monitor_.on_move(context_.head.get_time_ms(), context_.get_now());

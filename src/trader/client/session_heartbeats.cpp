@@ -99,8 +99,11 @@ void Session::mark_registered(AccountIndex account, protocol::Height height) {
 
 // A direct client has its links already, and gets statements sooner. In a stall no heartbeat comes.
 bool Session::needs_drop_statements(const Account& account) const {
-  return !account.heartbeats.is_registered() || account.is_authorized == false || leader_links_.is_enabled() ||
-         state_ == ClientState::stalled;
+  if (!account.heartbeats.is_registered() || account.is_authorized == false || leader_links_.is_enabled()) return true;
+  // A client that is between validators, or sees the first blocks after a halt, gets a heartbeat sooner than
+  // statements.
+  return state_ == ClientState::stalled && connector_.get_primary() != nullptr &&
+         !context_.head.has_advanced_since(context_.get_now() - context_.options.timeouts.stall);
 }
 
 void Session::subscribe_to_markets() {

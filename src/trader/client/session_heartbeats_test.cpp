@@ -171,12 +171,16 @@ TEST_F(HeartbeatTest, AClientWithOrdersMovesOnceInAHaltAndTradesAfterIt) {
   EXPECT_THAT(trader.errors, SizeIs(1));
   // A request and a reply each second, and the order with its refusal.
   EXPECT_LE(chain.loop.frame_count - frame_count, 2 * 7 + 2);
-  chain.is_halted = chain.is_quorum_lost = chain.is_losing_batches = false;
+  // The quorum returns before its first block.
+  chain.is_quorum_lost = false;
+  chain.loop.run_for(1500ms);
+  chain.is_halted = chain.is_losing_batches = false;
   for (auto& validator : chain.validators) validator.free_counts.fill(100'000);
   chain.loop.run_for(100ms);
   trader.submit(account);
   ASSERT_TRUE(trader.wait_until_resolved());
   EXPECT_THAT(trader.saved, ElementsAre(trader.submitted.back()));
+  EXPECT_THAT(trader.errors, SizeIs(1));
 }
 
 TEST_F(HeartbeatTest, AValidatorThatFalselyReportsALostQuorumIsLeftWithinTwoSeconds) {

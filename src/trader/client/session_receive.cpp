@@ -12,6 +12,8 @@ constexpr uint64_t reseal_after_blocks = protocol::previous_key_blocks - 12;
 // The mean time for which a client stays with a validator that has lost its quorum. Its word could be false, but then
 // the check for a lag causes one move sooner.
 constexpr Duration halt_move_interval = 16s;
+// Recent blocks follow the return of a quorum within half of this. Without it, all clients would move just then.
+constexpr Duration halt_recovery_timeout = 6s;
 // How often a client that is kept current by updates measures their age.
 constexpr Duration age_sample_interval = 1s;
 
@@ -85,14 +87,25 @@ Result<> Session::handle(Link& link, const protocol::Status& status) {
   context_.head.on_status(status.height, get_age(status), status_time_);
   if (status.height == context_.head.get_height())
     context_.head.classify_status(get_age(status), context_.options.timeouts.stall, status_time_);
-  if (status.is_quorum_lost != (min_stall_timeout_ > Duration::zero()))
-    min_stall_timeout_ = status.is_quorum_lost ? context_.add_jitter(halt_move_interval) : Duration::zero();
+  update_halt_end_time(status);
+  is_review_due_ = is_review_due_ || state_ == ClientState::stalled;
   TUVALO_TRY(check_primary_status(status));
   if (std::exchange(is_primary_new_, false)) orders_.resend_old_bundles(!resend_height_);
   TUVALO_TRY(prepare_sealer(link.get_epoch()));
   if (state_ == ClientState::connecting && sealer_) state_ = ClientState::live;
   if (const std::optional<Instant>& request_time = link.get_status_request_time()) release_held_reads(*request_time);
   return {};
+}
+
+void Session::update_halt_end_time(const protocol::Status& status) {
+  const Instant now = context_.get_now();
+  if (status.is_quorum_lost) {
+    if (!halt_end_time_) halt_end_time_ = now + context_.add_jitter(halt_move_interval);
+  } else if (halt_end_time_ && !is_primary_stalled_) {
+    halt_end_time_.reset();
+  } else if (halt_end_time_ > now + halt_recovery_timeout * 3 / 2) {
+    halt_end_time_ = now + context_.add_jitter(halt_recovery_timeout);
+  }
 }
 
 void Session::advance_head(const protocol::Hashed<protocol::ResultHeader>& header, Instant time) {

@@ -32,6 +32,7 @@ struct ReceivingConnection final : net::Connection {
 struct SlowLinkTest : testing::Test, net::Loop, net::Network {
   ScriptedChain chain;
   TestClient trader{chain};
+  bool is_network_busy = false;
 
   SlowLinkTest() {
     const ClientOptions options{.verifier = ChainVerifier::create(chain.genesis).value()};
@@ -49,6 +50,7 @@ struct SlowLinkTest : testing::Test, net::Loop, net::Network {
   }
 
   net::Network& get_network() override { return *this; }
+  bool has_handshake_backlog() const override { return is_network_busy; }
   void post(Task task) override { chain.loop.post(std::move(task)); }
   void post_after(Duration delay, Task task) override { chain.loop.post_after(delay, std::move(task)); }
   Result<std::unique_ptr<net::Listener>> listen(net::ListenOptions options, net::AcceptHandler on_accept) override {
@@ -71,6 +73,15 @@ struct SlowLinkTest : testing::Test, net::Loop, net::Network {
     EXPECT_THAT(trader.errors, testing::IsEmpty());
   }
 };
+
+TEST_F(SlowLinkTest, AClientOpensNoConnectionWhileItsProcessHasAHandshakeBacklog) {
+  is_network_busy = true;
+  chain.loop.run_for(5s);
+  for (const auto& validator : chain.validators) EXPECT_EQ(validator.ingress->get_statistics().connection_count, 0);
+  is_network_busy = false;
+  chain.loop.run_for(200ms);
+  EXPECT_EQ(trader.client->get_status().state, ClientState::live);
+}
 
 TEST_F(SlowLinkTest, AReadWaitsForAReplyThatIsArriving) {
   const protocol::AccountId account = trader.add_account({make_test_key(0)});

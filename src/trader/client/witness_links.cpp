@@ -35,6 +35,11 @@ bool WitnessLinks::is_unreachable(ValidatorIndex validator) const {
 Link* WitnessLinks::find_ready_link(const ValidatorInfo& validator, Duration reply_timeout) {
   if (Link* link = find_shared_link(validator.index); link != nullptr || uses_leader_links()) return link;
   const Instant now = context_.get_now();
+  // The primaries of this process's other clients come first.
+  if (const auto known = witnesses_.find(validator.index);
+      (known == witnesses_.end() || !known->second.link) &&
+      context_.environment.loop.get_network().has_handshake_backlog())
+    return nullptr;
   const auto [entry, is_new] = witnesses_.try_emplace(validator.index);
   Witness& witness = entry->second;
   if (!witness.link) {

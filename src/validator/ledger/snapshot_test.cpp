@@ -23,7 +23,7 @@ class SnapshotTest : public testing::Test {
 };
 
 TEST_F(SnapshotTest, StateThatDoesNotDecodeSupersedesNoSnapshot) {
-  cluster.run_to_height(130);
+  cluster.run_to_height(140);
   const std::vector<storage::Path> expected = list_manifests();
   // The invalid validator set stands in for any state that execution reaches and decoding refuses.
   validator.ledger->read_certified_state([](const execution::State* state) {
@@ -38,7 +38,7 @@ TEST_F(SnapshotTest, StateThatDoesNotDecodeSupersedesNoSnapshot) {
 }
 
 TEST_F(SnapshotTest, DownloadThatDoesNotDecodeSupersedesNoSnapshot) {
-  cluster.run_to_height(130);
+  cluster.run_to_height(140);
   const std::vector<storage::Path> expected = list_manifests();
   const Bytes chunk(256, 1);
   const auto manifest = std::make_shared<const Hashed<SnapshotManifest>>(
@@ -57,7 +57,7 @@ TEST_F(SnapshotTest, DownloadThatDoesNotDecodeSupersedesNoSnapshot) {
 }
 
 TEST_F(SnapshotTest, OwnLostSnapshotIsDownloadedFromOnePeer) {
-  cluster.run_to_height(130);
+  cluster.run_to_height(140);
   cluster.is_halted = true;
   for (const size_t index : {1, 2, 3}) cluster.validators[index].kill();
   for (const storage::Path& path : validator.disk->get_paths()) {
@@ -80,7 +80,7 @@ TEST_P(SignedSnapshotTest, OneHolderIsEnoughOnlyWithSignaturesOfMoreThanAThird) 
   TestCluster cluster(10'000, GetParam());
   TestValidator& validator = cluster.validators[3];
   validator.kill();
-  cluster.run_to_height(130);
+  cluster.run_to_height(140);
   cluster.is_halted = true;
   cluster.run_for(2s);
   for (TestValidator& each : cluster.validators) each.kill();

@@ -38,8 +38,8 @@ class Snapshotter {
   void remove_snapshots();
 
  private:
-  // A snapshot is stored only a heartbeat period after its block, or when the next one is taken. A validator that restarts
-  // in a halt then executes a heartbeat of every account again, and can prove reads.
+  // A snapshot is stored only a heartbeat period after its block, or when the next one is taken. A validator that
+  // restarts in a halt then executes a heartbeat of every account again, and can prove reads.
   struct HeldSnapshot {
     protocol::BlockPtr block;
     std::shared_ptr<const Bytes> encoding;
