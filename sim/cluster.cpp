@@ -67,7 +67,6 @@ Cluster::Cluster(const ClusterOptions& options)
       checker(scheduler, genesis),
       has_network_threads_(options.has_network_threads),
       max_body_bytes_(options.max_body_bytes),
-      update_retention_blocks_(options.update_retention_blocks),
       lane_options_{.max_direct_bytes_per_second = options.max_direct_bytes_per_second,
                     .max_guard_push_orders_per_second = options.max_guard_push_orders_per_second,
                     .max_pool_bytes = options.max_pool_bytes} {
@@ -103,7 +102,6 @@ node::ValidatorConfig Cluster::make_config(const Host& host) const {
           .storage_key = crypto::SecretKey(crypto::hash_encoded("sim/storage-key", index)),
           .data_directory = data_directory,
           .max_body_bytes = max_body_bytes_,
-          .update_retention_blocks = update_retention_blocks_,
           .listen = {make_address(index, peer_port), make_address(index, sync_port), make_address(index, client_port)},
           .threads = {.has_network_threads = has_network_threads_},
           .lanes = lane_options_};

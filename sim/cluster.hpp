@@ -37,7 +37,6 @@ struct ClusterOptions {
   uint64_t max_guard_push_orders_per_second = lanes::LaneOptions().max_guard_push_orders_per_second;
   uint64_t max_body_bytes = 1 << 20;
   protocol::ProtocolVersion protocol_version = protocol::latest_protocol_version;
-  uint64_t update_retention_blocks = ledger::LedgerOptions().update_retention_blocks;
 };
 
 struct Host {
@@ -95,7 +94,6 @@ class Cluster {
 
   bool has_network_threads_;
   uint64_t max_body_bytes_;
-  uint64_t update_retention_blocks_;
   // Over every host and the whole run so far.
   int64_t min_clock_skew_ms_ = 0;
   int64_t max_clock_skew_ms_ = 0;

@@ -106,6 +106,8 @@ const OrderStore& GatewayHost::get_store() const { return run_->account.service.
 void GatewayHost::send_request(std::string_view route_name, net::HttpFields fields,
                                std::function<void(const GatewayResult&)> on_reply) {
   if (!run_) return;
+  const auto is_outage = [](const HistoryGap& gap) { return gap.after_height > Height(); };
+  if (std::ranges::any_of(get_store().get_history_gaps(), is_outage)) ++gap_request_count;
   run_->router.start(
       *run_->router.find_route(route_name), &run_->account, Parameters::create(std::move(fields)).value(),
       [on_reply = std::move(on_reply)](ApiResult<ReplyBody> body) { on_reply(build_result(std::move(body))); });

@@ -7,7 +7,6 @@ namespace tuvalo::sim {
 namespace {
 
 constexpr HostId owner_host = 34;
-constexpr uint64_t retention_blocks = ledger::min_update_retention_blocks;
 constexpr gateway::RowLimits small_row_limits{
     .retained_count = 4, .min_batch_count = 8, .max_batch_count = 20, .page_count = 3};
 
@@ -15,9 +14,9 @@ enum class Fault : uint8_t { clean_stop, kill, power_loss, long_outage, restored
 
 class GatewaySimulation : public ClusterTest, public testing::WithParamInterface<uint64_t> {
  protected:
-  void start_gateway(uint64_t update_retention_blocks) {
+  void start_gateway() {
     const uint64_t seed = GetParam() + (GTEST_FLAG_GET(shuffle) ? 100 * GTEST_FLAG_GET(random_seed) : 0);
-    start({.seed = seed, .epoch_blocks = 300, .update_retention_blocks = update_retention_blocks});
+    start({.seed = seed, .epoch_blocks = 300});
     // It registers the account, and places a few orders that the gateway knows only from the chain.
     Trader& owner = traders.emplace_back(*cluster, owner_host);
     ASSERT_TRUE(wait_until([&] { return owner.get_saved_count() > 0; }));
@@ -26,6 +25,24 @@ class GatewaySimulation : public ClusterTest, public testing::WithParamInterface
     host.emplace(*cluster, owner_host + 1, keys, small_row_limits).start();
     bot.emplace(*cluster, *host, keys.get_account_id());
     run_for(1s);
+  }
+
+  // Validators prune by files of 4,096 heights, so this removes their files. They replay the blocks since their last
+  // snapshot, which the other traders still need.
+  void prune_updates() {
+    run_for(6s);
+    const uint64_t snapshot_blocks = ClusterOptions().snapshot_blocks;
+    ASSERT_TRUE(wait_until(
+        [&] { return cluster->checker.get_finalized_height().value % snapshot_blocks == snapshot_blocks / 2; }));
+    for (Host& validator : cluster->hosts) {
+      cluster->kill(validator);
+      for (const storage::Path& path : validator.disk->get_paths()) {
+        if (path.parent_path().filename() != "updates") continue;
+        ASSERT_TRUE(validator.disk->remove_file(path));
+      }
+    }
+    cluster->start_all();
+    ASSERT_TRUE(wait_until_all_vote());
   }
 
   void inject_fault(Fault fault) {
@@ -38,8 +55,12 @@ class GatewaySimulation : public ClusterTest, public testing::WithParamInterface
     fault == Fault::kill ? host->kill() : host->cut_power();
     if (fault == Fault::restored_backup) host->disk = backups[scheduler.draw(backups.size())].copy();
     if (fault == Fault::lost_disk) host->disk = {};
-    run_for(fault == Fault::long_outage ? 8s : scheduler.draw(1ms, 500ms));
+    fault == Fault::long_outage ? prune_updates() : run_for(scheduler.draw(1ms, 500ms));
     host->start();
+    if (fault != Fault::long_outage) return;
+    // The client asks every validator for the updates, for some seconds, before it reports the gap.
+    host->is_observer_reachable = false;
+    bot->trade_for(scheduler.draw(6s, 9s));
   }
 
   void run_faults(const std::vector<Fault>& faults, bool has_missed_updates) {
@@ -64,13 +85,15 @@ class GatewaySimulation : public ClusterTest, public testing::WithParamInterface
 };
 
 TEST_P(GatewaySimulation, KeepsEveryOrderThroughKillsPowerLossAndRestoredBackups) {
-  start_gateway(INT64_MAX);
+  start_gateway();
   run_faults({Fault::clean_stop, Fault::kill, Fault::power_loss, Fault::restored_backup}, false);
 }
 
 TEST_P(GatewaySimulation, GivesNoWrongAnswerAfterGapsInTheUpdates) {
-  start_gateway(retention_blocks);
+  start_gateway();
+  inject_fault(Fault::long_outage);
   run_faults({Fault::kill, Fault::long_outage, Fault::long_outage, Fault::restored_backup, Fault::lost_disk}, true);
+  EXPECT_GT(host->gap_request_count, 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, GatewaySimulation, testing::Range<uint64_t>(0, 6));
@@ -82,7 +105,7 @@ TEST_P(GatewayDeterminism, OneSeedGivesTheSameReplies) {
   for (int count = 0; count < 2; ++count) {
     host.reset();
     traders.clear();
-    start_gateway(retention_blocks);
+    start_gateway();
     inject_fault(Fault::power_loss);
     bot->trade_for(4s);
     digests.insert(bot->get_digest());
