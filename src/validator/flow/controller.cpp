@@ -14,10 +14,10 @@ constexpr WindowOptions delivery_options{.target_queue_delay = 10ms,
                                          .max_silence = 420ms,
                                          .stall_tolerance = 250ms,
                                          .received_time_constant = 100ms};
-constexpr WindowOptions execution_options{.target_queue_delay = 120ms,
-                                          .late_queue_delay = 150ms,
+constexpr WindowOptions execution_options{.target_queue_delay = 100ms,
+                                          .late_queue_delay = 120ms,
                                           .max_silence = 600ms,
-                                          .stall_tolerance = 800ms,
+                                          .stall_tolerance = 1s,
                                           .received_time_constant = 1s};
 
 // The windows' greatest sizes, for a surge so steep that it would fill the path before any order is late. They are of
@@ -27,8 +27,10 @@ constexpr double max_unverified_seconds = 0.5;
 // The part of the lane's room in one block that each Priority may fill.
 constexpr std::array<double, priority_count> fill_ratios{0.7, 0.8, 0.9, 1};
 // Consensus recovers from failed rounds only once the links are empty, so a lane under pressure drains them then.
-constexpr Duration max_finality_wait = 150ms;
-// Of an order's path to execution.
+constexpr Duration max_finality_wait = 110ms;
+// An order's path to execution takes at least the first plus the second times the round trip. Lanes that measured
+// shorter delays would have different targets, and the one with the longest would take the others' capacity.
+constexpr Duration min_execution_delay = 50ms;
 constexpr int execution_round_trip_count = 2;
 // A round trip can include a queue, so the path's may rise only by this part of the elapsed time.
 constexpr int path_rise_divisor = 50;
@@ -85,7 +87,7 @@ AdmissionLimits Controller::update_execution_window(Instant now, Duration elapse
        .max_size = lane.admitted_count - executed_count + std::max<int64_t>(verification_room, 0),
        .received_count = lane.received_count,
        .lane_count = backlog.lane_count,
-       .min_path_delay = execution_round_trip_count * path_round_trip_});
+       .min_path_delay = min_execution_delay + execution_round_trip_count * path_round_trip_});
 }
 
 // Next to a queue, a longer interval delays little and saves the batches' fixed costs. It also keeps a halt from using

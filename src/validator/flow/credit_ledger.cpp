@@ -188,8 +188,9 @@ void CreditLedger::take_shared_allowance(Instant now, const Account& account, in
   shared_allowance_.take(shared_quota, now, std::min(token_count * order_count, max_shared_token_count));
 }
 
-// The limit rises from that of excess actions at the account's share to that of fair ones at no usage, with the cube of
-// the distance. An account that hovers just below its share therefore leaves the room between the two to quieter ones.
+// The limit rises from that of excess actions at the account's share to that of fair ones at no usage, with the square
+// of the distance. An account that hovers just below its share therefore leaves the room between the two to quieter
+// ones.
 bool CreditLedger::has_lane_credit(ActionKind kind, double share_ratio) const {
   const bool is_cancel = kind == ActionKind::cancel;
   const double distance = 1 - std::min(share_ratio, 1.0);
@@ -197,8 +198,7 @@ bool CreditLedger::has_lane_credit(ActionKind kind, double share_ratio) const {
     return static_cast<double>(grant_.admission_limits.at(static_cast<size_t>(priority)) - admitted_count_);
   };
   return std::lerp(get_room(is_cancel ? Priority::excess_cancel : Priority::excess_order),
-                   get_room(is_cancel ? Priority::fair_cancel : Priority::fair_order),
-                   distance * distance * distance) > 0;
+                   get_room(is_cancel ? Priority::fair_cancel : Priority::fair_order), distance * distance) > 0;
 }
 
 // Weighted max-min fairness: the level at which the loads, each cut to that usage per USD, sum to `fair_ratio` of their

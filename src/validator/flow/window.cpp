@@ -9,6 +9,7 @@ namespace {
 // A longer time between two updates is a stall of this process, and not a queue.
 constexpr Duration max_update_interval = 20ms;
 constexpr Duration proven_rate_lifetime = 4s;
+constexpr Duration overdraft_lifetime = 250ms;
 constexpr int64_t min_size = 128;
 // Pressure ends once the limit has not been reached for this long.
 constexpr Duration pressure_duration = 300ms;
@@ -136,7 +137,7 @@ void Window::advance_paced_limit(Instant now, Duration elapsed) {
   if (is_limit_reached() || is_blocked(now) || input_.has_other_pressure) pressure_end_time_ = now + pressure_duration;
   const auto admitted = static_cast<double>(input_.admitted_count);
   // The overdraft of accounts below their share decays. That moves capacity to their lane from the other lanes.
-  limit_ -= std::max(admitted - limit_, 0.0) * std::expm1(-1.0 * elapsed / options_.stall_tolerance);
+  limit_ -= std::max(admitted - limit_, 0.0) * std::expm1(-1.0 * elapsed / overdraft_lifetime);
   limit_ = std::min(limit_ + paced_rate_ * convert_to_seconds(elapsed),
                     admitted + 2 + paced_rate_ * convert_to_seconds(options_.target_queue_delay + max_batch_interval));
 }
