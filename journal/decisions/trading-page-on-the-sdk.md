@@ -36,3 +36,14 @@ Tabs used to share the store and each resolved it. A Web Lock now gives the acco
 Typed client order ids are gone, and with them W20's class.
 
 A notice used to need a failed request. The SDK has no such event, since it fails over and resends the same bundle, so a notice appears after 3 s without an outcome.
+
+## What the tests in a real browser found
+
+| Finding | Change |
+|---|---|
+| A failed write closed the trader, and the page took that for lost history: it called a never-sent order *too old to trace* | Only a close by the SDK itself skips updates |
+| A new browser read no account until its registration had an outcome, so in a halt it showed no positions | It reads at once, and registers beside that |
+| In a halt, a dead validator's error replaced the height that the others reported, as in W6 | The banner keeps the last failure of each kind |
+| No bridge submits the checkpoint of a withdrawal that pays no fee, so *ready to be paid* never came | *Redeem* sends both transactions, and the row says which is due |
+
+An idle page with 120 markets kept its main thread busy for 14% of the time, on three cores shared with the devnet. It was not profiled.

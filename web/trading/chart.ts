@@ -23,13 +23,15 @@ type Scale = ReturnType<typeof computeScale>;
 
 const priceAxisWidth = 84;
 const timeAxisHeight = 24;
-const candleSpacing = 12;
+const [minCandleSpacing, maxCandleSpacing] = [8, 32];
 const candlesPerTimeLabel = 10;
 const dayMs = 86_400_000;
 
 function computeScale({ candles, intervalMs, tick }: ChartData, element: HTMLElement) {
   const [width, height] = [element.clientWidth - priceAxisWidth, element.clientHeight - timeAxisHeight];
   const endMs = candles[candles.length - 1].timeMs;
+  const spanCount = (endMs - candles[0].timeMs) / intervalMs + 4;
+  const candleSpacing = Math.min(Math.max(width / spanCount, minCandleSpacing), maxCandleSpacing);
   const getX = (timeMs: number) => width - candleSpacing * (1.5 + (endMs - timeMs) / intervalMs);
   const visible = candles.filter(({ timeMs }) => timeMs === endMs || getX(timeMs) > 0);
   const [lowest, highest] = [Math.min(...visible.map(({ low }) => low)), Math.max(...visible.map(({ high }) => high))];
@@ -37,7 +39,7 @@ function computeScale({ candles, intervalMs, tick }: ChartData, element: HTMLEle
   const [low, high] = [lowest - margin, highest + margin];
   const getY = (price: number) => (height * (high - price)) / (high - low);
   const formatPrice = (price: number) => formatCount(BigInt(Math.round(price)), tick);
-  return { visible, intervalMs, endMs, low, high, width, height, getX, getY, formatPrice };
+  return { visible, candleSpacing, intervalMs, endMs, low, high, width, height, getX, getY, formatPrice };
 }
 
 /** The multiples of `step` from `low` to `high`. */
@@ -47,7 +49,7 @@ function listMultiples(low: number, high: number, step: number): number[] {
 }
 
 function drawAxes(scale: Scale, levels: Level[]): SVGElement {
-  const { intervalMs, endMs, low, high, width, height, getX, getY } = scale;
+  const { candleSpacing, intervalMs, endMs, low, high, width, height, getX, getY } = scale;
   const isCovered = (y: number) => y < 8 || levels.some(({ price }) => Math.abs(getY(price) - y) < 17);
   const magnitude = Math.max(10 ** Math.floor(Math.log10((high - low) / 10)), 1);
   const steps = [1, 2, 5, 10, 20, 50].map((factor) => factor * magnitude);
@@ -56,7 +58,7 @@ function drawAxes(scale: Scale, levels: Level[]): SVGElement {
     createSvgElement("path", { class: "grid", d: `M0 ${getY(price)}H${width}` }),
     isCovered(getY(price)) ? "" : createSvgElement("text", { x: width + 10, y: getY(price) }, scale.formatPrice(price)),
   ]);
-  const startMs = endMs - (width / candleSpacing - 4) * intervalMs;
+  const startMs = endMs - (width / candleSpacing - 3) * intervalMs;
   const timeLines = listMultiples(startMs, endMs, candlesPerTimeLabel * intervalMs).flatMap((timeMs) => {
     const label = formatDateTime(timeMs).slice(...(intervalMs < dayMs ? [11, 16] : [5, 10]));
     return [
@@ -67,9 +69,10 @@ function drawAxes(scale: Scale, levels: Level[]): SVGElement {
   return createSvgElement("g", { class: "muted" }, ...priceLines, ...timeLines);
 }
 
-function drawCandle({ getX, getY }: Scale, { timeMs, open, high, low, close }: Candle): SVGElement {
+function drawCandle({ candleSpacing, getX, getY }: Scale, { timeMs, open, high, low, close }: Candle): SVGElement {
   const [x, top, bottom] = [getX(timeMs), getY(Math.max(open, close)), getY(Math.min(open, close))];
-  const d = `M${x} ${getY(high)}V${getY(low)}M${x - 3.5} ${top}h7V${bottom}h-7z`;
+  const bodyWidth = 0.55 * candleSpacing;
+  const d = `M${x} ${getY(high)}V${getY(low)}M${x - bodyWidth / 2} ${top}h${bodyWidth}V${bottom}h${-bodyWidth}z`;
   return createSvgElement("path", { class: `candle ${close < open ? "bad" : "good"}`, d });
 }
 

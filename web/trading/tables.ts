@@ -117,7 +117,7 @@ function formatType({ terms, parameters }: OrderRow): string {
 const termColumns: Column<OrderRow>[] = [
   ["Market", (row) => row.parameters.name],
   ["Side", (row) => createSide(row.terms.side)],
-  ["Type", formatType],
+  ["Type", formatType, "wrapped"],
   ["Price", (row) => formatPrice(row.terms.price, row.parameters), "number"],
   ["Size", (row) => (row.terms.size === 0n ? "Position" : formatSize(row.terms.size, row.parameters)), "number"],
   ["Filled", (row) => formatSize(row.filledSize, row.parameters), "number"],
@@ -130,14 +130,17 @@ function describeTimes({ timeMs, preconfirmationMs, savedMs }: OrderRecord): str
 
 /** The status comes first, so that no width hides it. */
 export function renderRecentOrders(session: AccountSession): void {
-  const createText = (text: string, title = text) => createElement("span", { title }, text);
   const columns: Column<OrderRecord & OrderRow>[] = [
     ["Status", createStatus],
-    ["Seen, UTC", (row) => createText(formatDateTime(row.timeMs).slice(11), describeTimes(row)), "muted"],
+    [
+      "Seen, UTC",
+      (row) => createElement("span", { title: describeTimes(row) }, formatDateTime(row.timeMs).slice(11)),
+      "muted",
+    ],
     ...termColumns,
     ["Average", (row) => figures.formatAveragePrice(row.filledTickLots, row.filledSize, row.parameters), "number"],
     ["Fee", (row) => (row.filledSize > 0n ? figures.formatExactUsd(row.fee) : "–"), "number"],
-    ["Reason", (row) => createText(describeOrderReason(session, row)), "fill muted"],
+    ["Reason", (row) => describeOrderReason(session, row), "wrapped muted"],
   ];
   setContent("activity-note", "The orders that this browser has seen.");
   const rows = addParameters(session, session.record.orders.toReversed(), ({ terms }) => terms.market);
