@@ -7,4 +7,6 @@
 **Fix.** The proof counts if the validator has not been current since an outage, or since the bridge started. An outage is no answer for a quarter of the dispute period, and at least 30 s. Trusting the proof whenever the validator has not been
 current for long was rejected: a thief would only have to stall the chain and wait. Now a thief also needs an outage or a restart of the bridge, which is [B14](b14-stopped-validators-do-not-lock.md).
 
-**Tests.** `WatcherTest.AProofOfItsRemovalCountsOnlyAfterAnOutage`.
+[Holds](../decisions/bridge-holds.md) have since replaced this rule. Such a bridge now holds the contract until its validator returns or the bridge is stopped, and never locks it.
+
+**Tests.** `UnknownCheckpointTest.OnlyAMemberThatExecutesNewBlocksLocksAndAnyOtherHolds`.

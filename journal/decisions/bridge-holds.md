@@ -36,3 +36,5 @@ The verdict now has its own thread, and the test tries to take the money through
 |---|---|
 | `AValidatorThatCatchesUpForeverGetsHalfOfItAndOneThatHasLeftSuspectsNothing` | `AValidatorThatAThiefHasStalledStoppedOrRemovedHoldsForAsLongAsThatLasts`, `AValidatorThatHasResignedSuspectsNothing` |
 | `AMemberThatIsNotCurrentStillLocks`, `AProofOfItsRemovalCountsOnlyAfterAnOutage` | The three of `UnknownCheckpointTest` |
+
+An independent tester (a model) compared them. Each input that locked before now holds, as early or earlier, and each that did not lock still does not.

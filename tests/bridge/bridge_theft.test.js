@@ -7,7 +7,7 @@ import { test } from "node:test";
 import { hexToBytes } from "viem";
 
 import { runTuvalo, waitUntil } from "../harness/devnet.js";
-import { callOperator } from "../harness/observations.js";
+import { callOperator, fetchJson } from "../harness/observations.js";
 import { makeCheckpoint, makeWithdrawal, TestBridge, usd, ValidatorSet } from "./bridge_testing.js";
 import { BridgedDevnet, relayFee } from "./devnet_testing.js";
 
@@ -91,15 +91,16 @@ async function whileStopped(validators, action) {
   }
 }
 
-async function checkStoppedValidators(bridged, thief, stolenSet) {
+async function checkStoppedValidators(bridged, thief, stolenSet, { restartsBridges = false } = {}) {
   const forged = makeCheckpoint([0, 1, 2, 3, 4].map((number) => makeWithdrawal(number, 1_000n * usd)));
   await whileStopped(bridged.validators, async () => {
+    if (restartsBridges) await bridged.restartBridges(bridged.bridges);
     await thief.submitCheckpoint(stolenSet, forged, thiefOptions);
     await assertNeverPayable(bridged, thief, forged);
     assert.equal(await bridged.contract.read("isLocked"), false);
   });
   await waitForLock(bridged, /never made checkpoint/);
-  await recover(bridged, "recovery-after-a-halt");
+  await recover(bridged, `recovery-after-a-halt-${restartsBridges}`);
   assert.equal(await bridged.getTokenBalance(forged.withdrawals[0].recipient), 0n);
 }
 
@@ -109,7 +110,7 @@ async function checkAbsentValidators(bridged) {
   await whileStopped(bridged.validators.slice(3), async () => {
     await bridged.waitForWithdrawal(await bridged.withdraw(0, 20, recipient), "in_dispute");
     await whileStopped(bridged.validators.slice(2, 3), async () => {
-      await bridged.configureBridge(2, "rpc_url", `"${bridged.evm.url}"`);
+      await bridged.restartBridges([bridged.bridges[2]]);
       await bridged.waitForBridges("it is held", (status) => status.is_held, bridged.bridges.slice(0, 1));
     });
   });
@@ -173,9 +174,37 @@ test("stolen consensus keys take nothing", async (context) => {
   const [thief, stolenSet] = [makeThiefClient(bridged), await stealKeys(bridged)];
   await context.test("by a checkpoint", () => checkForgedCheckpoint(bridged, thief, stolenSet));
   await context.test("while the validators are stopped", () => checkStoppedValidators(bridged, thief, stolenSet));
+  await context.test("while the validators are stopped and their bridges have restarted", () =>
+    checkStoppedValidators(bridged, thief, stolenSet, { restartsBridges: true }),
+  );
   await context.test("and absent validators only delay a withdrawal", () => checkAbsentValidators(bridged));
   await context.test("by a handover", () => checkForgedHandover(bridged, thief, stolenSet));
   await context.test("while operator keys have locked the contract", () => checkOperatorLock(bridged));
   await context.test("and neither does a reorganization of final blocks", () => checkReplacedFinalDeposit(bridged));
   await context.test("by a false deposit", () => checkFalseDeposit(bridged));
+});
+
+test("a validator that has left holds nothing once it stops, even if its bridge restarts", async (context) => {
+  // Validator 0 alone has the stake for a hold, and stays in the governing set.
+  const periods = ["--dispute-seconds", 8, "--handover-seconds", 3_600, "--epoch-blocks", 100];
+  const bridged = await BridgedDevnet.start(context, "--stakes", "31,18,17,17,17", ...periods);
+  await runTuvalo("stake", "leave", "--keys", bridged.getKeyDirectory(0), "--url", bridged.validators[1].http_url);
+  await bridged.waitForBridges(
+    "its validator has left",
+    (status) => status.problems.includes("consensus_key") && status.signing_epoch === status.chain_set_epoch,
+    bridged.bridges.slice(0, 1),
+  );
+  const assertPaidWithoutHold = async () => {
+    const id = await bridged.withdraw(0, 20, recipient);
+    await waitUntil("it is paid", async () => {
+      assert.equal(await bridged.contract.read("holdCount"), 0);
+      return (await fetchJson(`${bridged.bridges[1].url}/v1/withdrawals/${id}`))?.state === "paid";
+    });
+  };
+  await context.test("while it runs", assertPaidWithoutHold);
+  await whileStopped(bridged.validators.slice(0, 1), async () => {
+    await context.test("after it has stopped", assertPaidWithoutHold);
+    await bridged.restartBridges(bridged.bridges.slice(0, 1));
+    await context.test("after its bridge has restarted", assertPaidWithoutHold);
+  });
 });

@@ -60,15 +60,26 @@ export class BridgedDevnet {
     await this.client.impersonateAccount({ address: walletAddress });
   }
 
+  async restartBridges(bridges) {
+    for (const { pid } of bridges) process.kill(pid, "SIGKILL");
+    for (const { url } of bridges)
+      await waitUntil(`${url} is down`, () =>
+        fetch(url).then(
+          () => false,
+          () => true,
+        ),
+      );
+    await this.restart();
+  }
+
   /** Restarts bridge `index` with its configuration's `key` set to the TOML `value`. */
   async configureBridge(index, key, value) {
-    const { config_file: path, pid } = this.bridges[index];
+    const { config_file: path } = this.bridges[index];
     const text = await readFile(path, "utf8");
     const pattern = new RegExp(`^${key} = .*$`, "m");
     assert.match(text, pattern);
     await writeFile(path, text.replace(pattern, `${key} = ${value}`));
-    process.kill(pid, "SIGKILL");
-    await this.restart();
+    await this.restartBridges([this.bridges[index]]);
   }
 
   get walletOptions() {

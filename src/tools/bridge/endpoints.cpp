@@ -44,7 +44,7 @@ net::HttpResponse describe_status(const SharedState& shared) {
                {"chain_set_epoch", observations.sets.rbegin()->first.value},
                {"signing_epoch", contract.history.sets.rbegin()->first.value},
                {"governing_epoch", contract.history.sets.begin()->first.value},
-               {"peer_count", shared.peer_urls.size()},
+               {"peer_count", shared.membership.peer_urls.size()},
                {"final_deposit_count", contract.final_deposit_count},
                {"withdrawal_count", observations.withdrawal_count},
                {"relay_fee_micro_usd", contract.summary.relay_fee_micro_usd},

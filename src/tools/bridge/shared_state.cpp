@@ -29,7 +29,7 @@ Result<Signatures> SharedState::sign_statement(const Statement& statement) {
 std::vector<std::string> SharedState::list_peer_urls() {
   const std::lock_guard lock(mutex);
   std::set<std::string> urls;
-  for (const auto& [validator, reported] : peer_urls) urls.insert({reported.first, reported.second});
+  for (const auto& [validator, reported] : membership.peer_urls) urls.insert({reported.first, reported.second});
   urls.erase(config.public_url);
   return {urls.begin(), urls.end()};
 }

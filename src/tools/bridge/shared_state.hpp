@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "bridge/config.hpp"
+#include "bridge/membership.hpp"
 #include "bridge/policy.hpp"
 
 namespace tuvalo::bridge {
@@ -15,8 +16,7 @@ struct SharedState {
 
   std::mutex mutex;  // guards the rest
   Observations observations;
-  // The first and the latest URL that each validator has reported, so that a stolen key cannot hide a running process.
-  std::map<protocol::ValidatorIndex, std::pair<std::string, std::string>> peer_urls;
+  Membership membership;
   ContractStatePtr latest_contract;             // may be newer than that of `observations`
   Bytes checkpoint_call;                        // the signed checkpoint that is due, if any
   std::map<std::string, std::string> problems;  // the last error of each activity that is failing

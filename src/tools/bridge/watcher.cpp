@@ -80,6 +80,14 @@ Result<std::vector<WithdrawalAuthorization>> fetch_from_peer(const std::string& 
 
 }  // namespace
 
+// The validator's next answer replaces a damaged file.
+Watcher::Watcher(SharedState& shared, ValidatorClient validator) : shared_(shared), validator_(std::move(validator)) {
+  const Result<Membership> stored = read_membership(shared_.config.data_directory);
+  shared_.report_outcome("membership", stored.map([](const Membership&) {}));
+  const std::lock_guard lock(shared_.mutex);
+  shared_.membership = stored_membership_ = stored.value_or(Membership());
+}
+
 Result<> Watcher::poll() {
   std::unique_lock lock(shared_.mutex);
   const ContractStatePtr contract = shared_.latest_contract;
@@ -108,8 +116,9 @@ void Watcher::update_verdict() {
     observations.conflicting_deposit_id = conflict_->second;
   const bool is_contract_current = !shared_.problems.contains("evm") && net::SystemClock().get_wall_time_ms() / 1000 <=
                                                                             contract.head.time_s + max_head_age_s;
-  const ValidatorState validator_state =
-      steady_clock::now() - answer_time_ > max_answer_age ? ValidatorState::unreachable : validator_state_;
+  ValidatorState validator_state = validator_state_;
+  if (steady_clock::now() - answer_time_ > max_answer_age) validator_state = ValidatorState::unreachable;
+  if (has_resigned()) validator_state = ValidatorState::resigned;
   const auto [alarm, hold_reason] =
       detector_.judge_observations(observations, validator_state, is_contract_current, steady_clock::now());
   if (std::exchange(observations.alarm, alarm) != alarm && alarm) spdlog::error("locking the contract: {}", *alarm);
@@ -131,12 +140,8 @@ Result<ValidatorState> Watcher::compare_chains(const ContractStatePtr& contract)
                       to_hex(contract->summary.identity.chain_id), to_hex(view.chain_id));
   }
   shared_.report_outcome("deposits", attest_deposits(*contract, first_index, view));
-  {
-    const std::lock_guard lock(shared_.mutex);
-    for (const auto& [validator, report] : view.reports)
-      shared_.peer_urls.try_emplace(validator, report.url, "").first->second.second = report.url;
-  }
   const crypto::SigningKey* member_key = find_member_key(view);
+  update_membership(view, member_key != nullptr);
   shared_.report_outcome("consensus_key", member_key != nullptr
                                               ? Result<>()
                                               : make_error("the chain's newest set has none of this process's keys"));
@@ -151,7 +156,7 @@ Result<ValidatorState> Watcher::compare_chains(const ContractStatePtr& contract)
   observations.withdrawal_count = std::max(observations.withdrawal_count, view.withdrawal_count);
   observations.sets.insert(view.sets.begin(), view.sets.end());
   observations.deficit_micro_usd = compute_deficit(*contract, first_index, view);
-  if (member_key == nullptr) return has_resigned(view) ? ValidatorState::resigned : ValidatorState::behind;
+  if (member_key == nullptr) return ValidatorState::behind;
   if (view.is_current) prepare_report(*contract, view, *member_key);
   return view.is_current && view.is_live ? ValidatorState::live : ValidatorState::behind;
 }
@@ -173,9 +178,29 @@ Result<BridgeView> Watcher::fetch_view(std::span<const protocol::Deposit> deposi
   return view;
 }
 
-bool Watcher::has_resigned(const BridgeView& view) const {
+void Watcher::update_membership(const BridgeView& view, bool is_member) {
+  Membership membership = shared_.membership;
+  for (const auto& [validator, report] : view.reports)
+    membership.peer_urls.try_emplace(validator, report.url, "").first->second.second = report.url;
+  // A validator that has lost its disk shows itself as a member again, but executes no new blocks.
+  if (is_member && view.is_current && view.is_live) membership.resigned_key.reset();
+  for (const crypto::SigningKey& own : shared_.consensus_keys) {
+    if (!is_member && std::ranges::count(view.resigned_keys, own.get_public_key()) > 0)
+      membership.resigned_key = own.get_public_key();
+  }
+  if (membership != stored_membership_) {
+    const Result<> written = write_membership(shared_.config.data_directory, membership);
+    if (written) stored_membership_ = membership;
+    shared_.report_outcome("membership", written);
+  }
+  const std::lock_guard lock(shared_.mutex);
+  shared_.membership = std::move(membership);
+}
+
+// The file may be from an earlier validator of the same operator, with other keys.
+bool Watcher::has_resigned() const {
   return std::ranges::any_of(shared_.consensus_keys, [&](const crypto::SigningKey& own) {
-    return std::ranges::count(view.resigned_keys, own.get_public_key()) > 0;
+    return shared_.membership.resigned_key == own.get_public_key();
   });
 }
 

@@ -8,10 +8,10 @@
 
 namespace tuvalo::bridge {
 
-// It is the only writer of SharedState::observations.
+// It is the only writer of SharedState::observations and SharedState::membership.
 class Watcher {
  public:
-  Watcher(SharedState& shared, ValidatorClient validator) : shared_(shared), validator_(std::move(validator)) {}
+  Watcher(SharedState& shared, ValidatorClient validator);
 
   // One thread calls it.
   [[nodiscard]] Result<> poll();
@@ -31,7 +31,8 @@ class Watcher {
   Result<> attest_deposits(const ContractState& contract, size_t first_index, const execution::BridgeView& view);
   // Returns null if the view's newest set has none of this process's keys.
   const crypto::SigningKey* find_member_key(const execution::BridgeView& view) const;
-  bool has_resigned(const execution::BridgeView& view) const;
+  void update_membership(const execution::BridgeView& view, bool is_member);
+  bool has_resigned() const;
   void prepare_report(const ContractState& contract, const execution::BridgeView& view, const crypto::SigningKey& key);
 
   SharedState& shared_;
@@ -42,6 +43,7 @@ class Watcher {
   TimePoint answer_time_;                                // of `validator_state_`
   std::optional<std::pair<size_t, uint64_t>> conflict_;  // the index and id of the last conflicting deposit
 
+  Membership stored_membership_;
   bool is_view_current_ = false;
   uint64_t scan_number_ = 0;
   // Indexes into the contract's deposits.

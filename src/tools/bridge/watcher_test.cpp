@@ -25,7 +25,8 @@ struct TestProcess {
   }
 
   storage::TemporaryDirectory directory;
-  SharedState shared{.consensus_keys = {crypto::SigningKey::from_seed({1})},
+  SharedState shared{.config = {.data_directory = directory.get_path()},
+                     .consensus_keys = {crypto::SigningKey::from_seed({1})},
                      .observations = {.log = WithdrawalLog::open(directory.get_path()).value()}};
   std::unique_ptr<net::HttpServer> server = start_server(std::bind_front(answer_request, std::ref(shared)));
 };
@@ -37,7 +38,13 @@ class WatcherTest : public testing::Test {
  protected:
   Result<> poll() {
     process.shared.latest_contract = std::make_shared<ContractState>(contract);
-    return watcher.poll();
+    return watcher->poll();
+  }
+
+  void restart_without_validator() {
+    process.shared.membership = {};
+    watcher.emplace(process.shared, create_client());
+    validator.reset();
   }
 
   net::HttpResponse answer_as_validator(const net::HttpRequest& request) {
@@ -55,7 +62,7 @@ class WatcherTest : public testing::Test {
 
   ValidatorClient create_client() {
     const Path key_directory = process.directory.get_path() / "keys";
-    EXPECT_TRUE(launch::create_key_directory(key_directory, crypto::get_system_random()));
+    EXPECT_TRUE(exists(key_directory) || launch::create_key_directory(key_directory, crypto::get_system_random()));
     return ValidatorClient::create({.operator_url = get_url(*validator), .key_directory = key_directory}).value();
   }
 
@@ -69,7 +76,7 @@ class WatcherTest : public testing::Test {
   const Observations& observations = process.shared.observations;
   std::unique_ptr<net::HttpServer> validator =
       TestProcess::start_server([this](const auto& request) { return answer_as_validator(request); });
-  Watcher watcher{process.shared, create_client()};
+  std::optional<Watcher> watcher{std::in_place, process.shared, create_client()};
 };
 
 TEST_F(WatcherTest, EvictedWithdrawalsComeFromAPeerThatMatchesTheRoot) {
@@ -229,6 +236,36 @@ TEST_F(UnknownCheckpointTest, AValidatorOutsideTheSetHoldsUnlessItsOperatorAsked
   EXPECT_EQ(find_signed_veto(), "hold");
   view.resigned_keys = {own_key};
   EXPECT_EQ(find_signed_veto(), "none");
+}
+
+TEST_F(UnknownCheckpointTest, AResignationOutlastsTheValidatorItsDiskAndTheProcess) {
+  view.resigned_keys = {own_key};
+  EXPECT_EQ(find_signed_veto(), "none");
+  view.resigned_keys.clear();
+  view.sets[Epoch(2)] = {{own_key}};
+  EXPECT_EQ(find_signed_veto(), "none");
+  restart_without_validator();
+  EXPECT_EQ(find_signed_veto(), "none");
+}
+
+TEST_F(UnknownCheckpointTest, AStoredResignationCountsNeitherForAnotherKeyNorForALiveMember) {
+  process.shared.membership.resigned_key = protocol::PublicKey{9};
+  EXPECT_EQ(find_signed_veto(), "hold");
+  process.shared.membership.resigned_key = own_key;
+  view.sets[Epoch(2)] = {{own_key}};
+  view.is_live = true;
+  EXPECT_EQ(find_signed_veto(), "lock");
+}
+
+TEST_F(WatcherTest, ADamagedMembershipFileIsReplacedAndPeersOutlastARestart) {
+  ASSERT_TRUE(launch::replace_text_file(process.directory.get_path() / "membership", "00"));
+  watcher.emplace(process.shared, create_client());
+  EXPECT_THAT(process.shared.problems["membership"], HasSubstr("is damaged"));
+  view.reports[1].url = "http://127.0.0.1:1";
+  EXPECT_TRUE(poll());
+  EXPECT_FALSE(process.shared.problems.contains("membership"));
+  restart_without_validator();
+  EXPECT_THAT(process.shared.list_peer_urls(), testing::ElementsAre("http://127.0.0.1:1"));
 }
 
 TEST_F(UnknownCheckpointTest, AProcessWhoseValidatorNeverAnswersHolds) {
