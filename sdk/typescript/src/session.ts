@@ -36,9 +36,9 @@ const progressTimeoutMs = 1000;
 const maxExcusedStallMs = 2000;
 // The mean time for which a client stays with a validator that has lost its quorum. Its word could be false, but then the
 // check for a lag causes one move sooner.
-const haltMoveIntervalMs = 16_000;
+const haltMoveIntervalMs = 24_000;
 // Recent blocks follow the return of a quorum within half of this. Without it, all clients would move just then.
-const haltRecoveryTimeoutMs = 6000;
+const haltRecoveryTimeoutMs = 8000;
 const maxTimeoutFactor = 32;
 const timeoutFactorHalfLifeMs = 30_000;
 // After this many validators in a row were silent, the rest are tried concurrently.
@@ -125,7 +125,7 @@ export class Session {
 
   /** The validator says that no block can come, so orders cannot end. The first heartbeat after the halt is pushed. */
   get isHalted(): boolean {
-    return this.haltEndTimeMs !== undefined && this.isStalled;
+    return performance.now() < (this.haltEndTimeMs ?? 0) && this.isStalled;
   }
 
   /** The head is old or a status is overdue, however far the failover timeouts have backed off. It shows no halt. */
@@ -294,7 +294,7 @@ export class Session {
     } finally {
       const nowMs = performance.now();
       this.head.addStatus(status.height, status.ageMs, nowMs);
-      this.updateHaltEndTime(status.isQuorumLost, nowMs);
+      this.updateHaltEndTime(status, nowMs);
       if (!this.isSynchronized) this.updateSynchronization(link);
       // The validator may be cut off from a chain that goes on.
       const isExcused = this.answers.hasPreconfirmationSince(this.activeTimeMs - stallAgeMs);
@@ -311,10 +311,10 @@ export class Session {
     this.checkLag(link);
   }
 
-  private updateHaltEndTime(isQuorumLost: boolean, nowMs: number): void {
+  private updateHaltEndTime({ isQuorumLost, state }: MessageOf<"status">, nowMs: number): void {
     const jitter = 0.5 + Math.random();
     if (isQuorumLost) this.haltEndTimeMs ??= nowMs + jitter * haltMoveIntervalMs;
-    else if (this.haltEndTimeMs === undefined || !this.isStalled) this.haltEndTimeMs = undefined;
+    else if (this.haltEndTimeMs === undefined || (state === "live" && !this.isStalled)) this.haltEndTimeMs = undefined;
     else if (this.haltEndTimeMs > nowMs + 1.5 * haltRecoveryTimeoutMs)
       this.haltEndTimeMs = nowMs + jitter * haltRecoveryTimeoutMs;
   }
@@ -353,7 +353,9 @@ export class Session {
     if (certificate.header.height <= this.head.height) return;
     this.context.verifier.verifyCertificate(certificate);
     this.head.addVerifiedHeader(certificate.header, receivedAtMs, isPushed);
-    this.lagMonitor.onResult(Number(certificate.header.timeMs), receivedAtMs);
+    // A block that was in flight during a halt would set an estimate that the next pause exceeds.
+    if (receivedAtMs >= (this.haltEndTimeMs ?? 0))
+      this.lagMonitor.onResult(Number(certificate.header.timeMs), receivedAtMs);
   }
 
   private handleTick(): void {
@@ -397,7 +399,7 @@ export class Session {
       }
       checkTimeout(this.probeTimeMs, baseMs, "status");
     }
-    if (unconfirmedTimeMs !== undefined) {
+    if (unconfirmedTimeMs !== undefined && !this.isHalted) {
       const startMs = this.answers.getConfirmationStartMs(unconfirmedTimeMs);
       checkTimeout(startMs, confirmationTimeoutMs, "pre-confirmation or refusal");
     }
@@ -405,7 +407,7 @@ export class Session {
     checkTimeout(this.delayStartMs, progressTimeoutMs, "timely status");
     // The validator chooses when it sends, so the ticks drive this check too. Results queue behind a long reply.
     if (performance.now() - this.transferAtMs > stallAgeMs) this.checkLag(link);
-    checkStreak(this.answers.refusalStreakMs, maxRefusalStreakMs, "refused");
+    if (!this.isHalted) checkStreak(this.answers.refusalStreakMs, maxRefusalStreakMs, "refused");
     checkStreak(this.answers.dropStreakMs, maxDropStreakMs, "dropped");
     if (this.probeTimeMs !== undefined) return;
 

@@ -56,6 +56,7 @@ struct ClientStreamTest : testing::Test {
   protocol::OrderId submit_and_lose(const protocol::AccountOperation& operation) {
     chain.is_losing_batches = true;
     const protocol::OrderId id = trader.client->submit(account, operation, {.expiry_blocks = 30}).value();
+    EXPECT_TRUE(chain.wait_for_batch(0));
     chain.loop.run_for(5ms);
     chain.is_losing_batches = false;
     return id;

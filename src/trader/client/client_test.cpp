@@ -361,10 +361,10 @@ TEST_F(ClientTest, WaitsForMissedUpdateWhileEveryValidatorIsBusy) {
 
 TEST_F(ClientTest, ResumedActionsGetTheirTrueOutcomesAndExecuteOnce) {
   trader.submit(account, 2);
-  chain.loop.run_for(5ms);
+  ASSERT_TRUE(chain.wait_for_batch(0));
   chain.is_losing_batches = true;
   trader.submit(account, 1);
-  chain.loop.run_for(5ms);
+  ASSERT_TRUE(chain.wait_for_batch(0));
   trader.client.reset();
   chain.is_losing_batches = false;
   chain.loop.run_for(5s);

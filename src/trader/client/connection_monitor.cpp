@@ -115,26 +115,27 @@ ConnectionMonitor::Deadline ConnectionMonitor::find_earliest_deadline(const Dema
       return {earliest.first, MonitorAction::probe_all_validators};
     }
   }
+  const auto add_deadline = [&](Instant time, MonitorAction action) {
+    earliest = std::min(earliest, {std::max(time, demand.halt_end_time), action});
+  };
   if (send_time) {
     // A validator that is still answering earlier orders is draining a backlog, and a move would add to it.
     // So is one that refuses some, and under overload a leader may have declined an order that it admitted.
     const Instant start_time = std::max({std::clamp(answer_time_, *send_time, *send_time + timeouts_.confirmation),
                                          last_refusal_time_, connect_time_, shared_silence_time_});
-    earliest = std::min(earliest, {start_time + scale(timeouts_.confirmation), MonitorAction::leave_unconfirmed});
+    add_deadline(start_time + scale(timeouts_.confirmation), MonitorAction::leave_unconfirmed);
   }
   // From one connection, a validator that is cut off looks the same as a halted chain.
   if (demand.is_stalled) {
     const Instant start_time = std::max(connect_time_, demand.stall_time);
     const Instant excused_time = std::clamp(preconfirmation_time_, start_time, start_time + max_excused_stall);
-    earliest = std::min(earliest,
-                        {std::max(excused_time + scale(timeouts_.stall), demand.halt_end_time.value_or(Instant::min())),
-                         MonitorAction::leave_stalled});
+    add_deadline(excused_time + scale(timeouts_.stall), MonitorAction::leave_stalled);
   }
   if (first_refusal_time_ && last_refusal_time_ - *first_refusal_time_ >= scale(max_refusal_streak)) {
-    earliest = std::min(earliest, {last_refusal_time_, MonitorAction::leave_refusing});
+    add_deadline(last_refusal_time_, MonitorAction::leave_refusing);
   }
   if (first_drop_time_ && last_drop_time_ - *first_drop_time_ >= scale(max_drop_streak)) {
-    earliest = std::min(earliest, {last_drop_time_, MonitorAction::leave_dropping});
+    add_deadline(last_drop_time_, MonitorAction::leave_dropping);
   }
   return earliest;
 }
@@ -144,6 +145,7 @@ Instant ConnectionMonitor::get_next_deadline(const Demand& demand) const {
 }
 
 MonitorAction ConnectionMonitor::poll(const Demand& demand, Instant now) {
+  if (now < demand.halt_end_time) first_refusal_time_ = first_drop_time_ = std::nullopt;
   work_start_time_ = demand.has_unresolved_work ? std::optional(work_start_time_.value_or(now)) : std::nullopt;
   if (now < get_next_deadline(demand)) return MonitorAction::none;
   const bool had_grace = std::exchange(grace_end_time_, std::nullopt).has_value();

@@ -15,7 +15,7 @@ struct Demand {
   std::optional<Duration> schedule_interval;  // Set while the validator should push a leader schedule this often.
   std::optional<Instant> leader_frame_time;   // The latest on a link to another validator. Set if one is open.
   bool needs_new_head = false;  // The validator is about to be left for its lag, and a status may still prevent that.
-  std::optional<Instant> halt_end_time{};  // A stall is no reason to move until then.
+  Instant halt_end_time = Instant::min();  // Until then, only silence is a reason to move.
 };
 
 TUVALO_NAMED_ENUM(MonitorAction, none, send_probe, probe_all_validators, leave_silent, leave_unconfirmed, leave_stalled,

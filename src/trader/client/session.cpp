@@ -81,8 +81,8 @@ void Session::set_timer(Instant deadline) {
 }
 
 bool Session::is_urgent() const {
-  const bool is_halted = state_ == ClientState::stalled && halt_end_time_;
-  return (orders_.get_unresolved_count() > 0 && !is_halted) || reader_.is_busy() || is_stall_doubtful();
+  const bool is_halted = context_.get_now() < halt_monitor_.get_end_time();
+  return reader_.is_busy() || (!is_halted && (orders_.get_unresolved_count() > 0 || is_stall_doubtful()));
 }
 
 Demand Session::get_demand() {
@@ -95,7 +95,7 @@ Demand Session::get_demand() {
           leader_links_.is_usable() ? std::optional(block_interval_) : std::nullopt,
           leader_links_.get_frame_time(),
           lag_monitor_.is_confirming(context_.get_now()),
-          halt_end_time_};
+          halt_monitor_.get_end_time()};
 }
 
 void Session::poll() {
@@ -185,6 +185,7 @@ void Session::watch_lag() {
 
 void Session::probe_other_validator() {
   if (connector_.get_primary() == nullptr || orders_.get_unresolved_count() == 0) return;
+  if (context_.get_now() < halt_monitor_.get_end_time()) return;
   // Each probe costs a light client a handshake. It moves in a stall anyway, unless promises show that blocks go on.
   if (!uses_direct_path() && is_primary_stalled_ && !monitor_.has_preconfirmation_since(stall_time_)) return;
   const Duration timeout = monitor_.scale_timeout(context_.options.timeouts.lag);
@@ -220,7 +221,7 @@ void Session::adopt_primary(Link& link) {
   orders_.record_move();
   ++primary_count_;
   is_primary_new_ = true;
-  halt_end_time_.reset();
+  halt_monitor_.on_move(context_.get_now());
   login_retries_.clear();
   for (Account& account : context_.accounts) account.heartbeats.on_logout();
   if (primary_count_ > 1) lag_monitor_.on_move(context_.head.get_time_ms(), context_.get_now());

@@ -6,6 +6,7 @@
 
 #include "client/bundling.hpp"
 #include "client/connection_monitor.hpp"
+#include "client/halt_monitor.hpp"
 #include "client/held_promises.hpp"
 #include "client/lag_monitor.hpp"
 #include "client/markets_monitor.hpp"
@@ -152,7 +153,6 @@ class Session final : public Client,
   void mark_registered(AccountIndex account, protocol::Height height);
   bool needs_drop_statements(const Account& account) const;
   bool is_known_epoch(protocol::Epoch epoch) const { return context_.get_verifier().find_committee(epoch) != nullptr; }
-  void update_halt_end_time(const protocol::Status& status);
   void advance_head(const protocol::Hashed<protocol::ResultHeader>& header, Instant time);
   void deliver(AccountIndex account, const protocol::ResultHeader& header, const protocol::AccountUpdate& update);
   void sequence_executed_orders(const protocol::AccountUpdate& update);
@@ -203,7 +203,7 @@ class Session final : public Client,
   std::optional<protocol::Height> resend_height_;
   bool is_primary_stalled_ = false;  // By its own ages. The client moves then, even while the state stays `live`.
   Instant stall_time_;
-  std::optional<Instant> halt_end_time_;  // Set once the primary has reported a lost quorum in this stall.
+  HaltMonitor halt_monitor_;
   ClientStatus reported_status_;
   Instant report_time_;
 

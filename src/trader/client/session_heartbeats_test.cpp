@@ -183,6 +183,16 @@ TEST_F(HeartbeatTest, AClientWithOrdersMovesOnceInAHaltAndTradesAfterIt) {
   EXPECT_THAT(trader.errors, SizeIs(1));
 }
 
+TEST_F(HeartbeatTest, AReportOfALostQuorumExcusesNoValidatorThatShowsNewBlocks) {
+  chain.is_quorum_lost = true;
+  chain.loop.run_for(3s);
+  filter_own_messages([](const auto& message) { return !is_of<protocol::Preconfirmation>(message); });
+  chain.is_losing_batches = true;
+  trader.submit(account);
+  chain.loop.run_for(300ms);
+  EXPECT_THAT(trader.errors, ElementsAre(HasSubstr("neither pre-confirmation nor refusal")));
+}
+
 TEST_F(HeartbeatTest, AValidatorThatFalselyReportsALostQuorumIsLeftWithinTwoSeconds) {
   chain.validators[0].is_cut_off = chain.is_quorum_lost = true;
   const Height height = make_update();

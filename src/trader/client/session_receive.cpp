@@ -9,11 +9,6 @@ constexpr Duration login_retry_delay = 250ms;
 // An order sealed to the previous epoch's key is sealed again this long after the client saw the new epoch, which
 // leaves time for it to execute before that key runs out.
 constexpr uint64_t reseal_after_blocks = protocol::previous_key_blocks - 12;
-// The mean time for which a client stays with a validator that has lost its quorum. Its word could be false, but then
-// the check for a lag causes one move sooner.
-constexpr Duration halt_move_interval = 16s;
-// Recent blocks follow the return of a quorum within half of this. Without it, all clients would move just then.
-constexpr Duration halt_recovery_timeout = 6s;
 // How often a client that is kept current by updates measures their age.
 constexpr Duration age_sample_interval = 1s;
 
@@ -87,7 +82,8 @@ Result<> Session::handle(Link& link, const protocol::Status& status) {
   context_.head.on_status(status.height, get_age(status), status_time_);
   if (status.height == context_.head.get_height())
     context_.head.classify_status(get_age(status), context_.options.timeouts.stall, status_time_);
-  update_halt_end_time(status);
+  halt_monitor_.on_status(status.is_quorum_lost, context_.head, context_.get_now(),
+                          std::bind_front(&Context::add_jitter, &context_));
   is_review_due_ = is_review_due_ || state_ == ClientState::stalled;
   TUVALO_TRY(check_primary_status(status));
   if (std::exchange(is_primary_new_, false)) orders_.resend_old_bundles(!resend_height_);
@@ -97,22 +93,13 @@ Result<> Session::handle(Link& link, const protocol::Status& status) {
   return {};
 }
 
-void Session::update_halt_end_time(const protocol::Status& status) {
-  const Instant now = context_.get_now();
-  if (status.is_quorum_lost) {
-    if (!halt_end_time_) halt_end_time_ = now + context_.add_jitter(halt_move_interval);
-  } else if (halt_end_time_ && !is_primary_stalled_) {
-    halt_end_time_.reset();
-  } else if (halt_end_time_ > now + halt_recovery_timeout * 3 / 2) {
-    halt_end_time_ = now + context_.add_jitter(halt_recovery_timeout);
-  }
-}
-
 void Session::advance_head(const protocol::Hashed<protocol::ResultHeader>& header, Instant time) {
   const bool is_first = !context_.head.has_head();
   if (!context_.head.on_result(header, time)) return;
   status_time_ = time;
-  lag_monitor_.on_result(header.time_ms, time);
+  // A block that was in flight during a halt would set an estimate that the next pause exceeds.
+  if (time >= halt_monitor_.get_end_time()) lag_monitor_.on_result(header.time_ms, time);
+  halt_monitor_.on_result(header.height, time);
   stall_prober_.on_progress(time);
   if (is_first) {
     for (Account& account : context_.accounts) {

@@ -189,6 +189,12 @@ class ScriptedChain : public protocol::TestChain {
     return committee->get_leader(protocol::Round(results_.size() + 1 + offset));
   }
 
+  // Runs until the validator has sealed another batch.
+  bool wait_for_batch(size_t validator_index) {
+    const std::vector<size_t>& sizes = validators[validator_index].batch_sizes;
+    return loop.run_until([&, count = sizes.size()] { return sizes.size() > count; });
+  }
+
   void make_block() {
     auto result = std::make_shared<execution::BlockResult>();
     Updates updates;
