@@ -49,8 +49,8 @@ class WebSocket {
   virtual ~WebSocket() = default;
   // Queues a text message. A queue past max_websocket_queued_bytes closes the connection.
   virtual void send(std::string message) = 0;
-  // As send(), but the server's thread may be the one to call `build_message`.
-  virtual void send_deferred(std::function<std::string()> build_message) { send(build_message()); }
+  // As send(), but the server's thread calls `build_message`.
+  virtual void send_deferred(std::function<std::string()> build_message) = 0;
   // Sends what is queued, then closes.
   virtual void close() = 0;
   // Closes without waiting for the client.

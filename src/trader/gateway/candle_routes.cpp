@@ -40,6 +40,7 @@ std::vector<Candle> merge_series(const std::vector<Candle>& observed, const std:
     if (!is_new && candle.time_ms + interval_ms > observed_time_ms) entry->second = join_candles(entry->second, candle);
   }
   std::vector<Candle> merged;
+  merged.reserve(candles.size());
   for (const auto& [time_ms, candle] : candles) merged.push_back(candle);
   return merged;
 }
@@ -149,6 +150,7 @@ ApiResult<> list_day_tickers(PublicServices& services, const Parameters& paramet
                   .row_count = api::day_ms / ticker_interval_ms + 1,
                   .has_start = true};
   std::vector<CandleRequest> requests;
+  requests.reserve(markets.size());
   for (const Market& market : markets) requests.push_back({market.id, ticker_interval_ms, page});
   const auto describe = [markets, is_single = parameters.find("symbol").has_value()](
                             const std::vector<CandleRequest>& answered) -> ApiResult<json::value> {

@@ -91,7 +91,7 @@ Result<std::shared_ptr<Database>> open_rocksdb(const storage::Path& directory, b
     const storage::StorageResult<> created = storage::get_posix_file_system().create_directory(directory);
     if (!created) return make_error("{}", created.error().message);
   }
-  const auto database = std::make_shared<RocksDatabase>(directory);
+  auto database = std::make_shared<RocksDatabase>(directory);
   TUVALO_TRY(database->open(options));
   return database;
 }

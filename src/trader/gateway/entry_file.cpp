@@ -85,7 +85,7 @@ Result<> EntryFile::update_entries(const crypto::ViewerKey& viewer_key, statemen
     if (on_entry) on_entry(index, entry);
   };
   const uint64_t previous_count = statement_.entry_count;
-  const Result<> updated = platform_.update_statement(statement_, viewer_key, options);
+  Result<> updated = platform_.update_statement(statement_, viewer_key, options);
   // A proof can start again from the first entry. If it fails, the state is the old one, and the slots are mixed.
   if (!updated && first_written_index.value_or(previous_count) < previous_count) {
     reset_state();

@@ -53,7 +53,7 @@ struct ListedPage {
 // passes the page to `check_page`.
 template <class Row, class CheckPage>
 RowReader<Row> make_page_reader(const AccountService& account, const auto& stored_rows, const RowQuery<Row>& query,
-                                const std::vector<RowKind>& kinds, CheckPage check_page) {
+                                const std::vector<RowKind>& kinds, const CheckPage& check_page) {
   const OrderStore& store = account.get_store();
   Page leading_page = query.page;
   leading_page.row_count = query.page.get_end_index();

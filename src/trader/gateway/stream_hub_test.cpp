@@ -10,6 +10,7 @@ namespace {
 
 struct RecordingSocket final : net::WebSocket {
   void send(std::string message) override { calls.push_back(std::move(message)); }
+  void send_deferred(std::function<std::string()> build_message) override { send(build_message()); }
   void close() override { calls.emplace_back("close"); }
   void abort() override { calls.emplace_back("abort"); }
 
