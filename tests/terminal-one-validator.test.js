@@ -6,7 +6,7 @@ import { test } from "node:test";
 
 import { Devnet, runTuvaloToExit, waitUntil } from "./harness/devnet.js";
 
-test("C39, C45: cancel-all succeeds without any confirmed read, and one validator proves the markets and the balance", async (context) => {
+test("C39, C45: cancel-all succeeds, and one validator proves its read, the markets and the balance", async (context) => {
   const devnet = await Devnet.start("--traders", 1, "--markets", 1, "--observers", 0, "--proof-profile", "none");
   context.after(() => devnet.stop());
   await devnet.runCommand("down");
@@ -22,7 +22,8 @@ test("C39, C45: cancel-all succeeds without any confirmed read, and one validato
     return !/dropped/.test(result.errors) && result;
   });
   assert.equal(exitCode, 0, errors);
-  assert.equal(JSON.parse(output).cancelled_orders, null);
+  // The list is null if the cancel overtook the read.
+  assert.deepEqual(JSON.parse(output).cancelled_orders ?? [], []);
   assert.match((await runCommand("markets")).output, /BTCUSDC/);
   const balance = await runCommand("balance");
   assert.equal(balance.exitCode, 0, balance.errors);

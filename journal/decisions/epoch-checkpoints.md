@@ -16,7 +16,15 @@ The client trusts the first of the four sets and verifies the other three proofs
 verified, and the client would fetch it for ever, so a `resume_after` below the checkpoint is refused by name.
 
 Loading a checkpoint of epoch 10,000 with 21 validators took 18 to 21 ms of processor time in TypeScript with native signatures (three runs, on a loaded machine).
-The rest of a connect does not depend on the epoch. C++ checks the same 45 signatures, and was not timed.
+The rest of a connect does not depend on the epoch. C++ checks the same 45 signatures.
+
+Whole connects were timed on a devnet of one validator with an epoch every 0.5 s, on a loaded host. It did not reach epoch 10,000, so that figure rests on the times being flat.
+The C++ column is a whole `tuvalo balance` process, with its read. Times are in ms.
+
+| Epoch | TypeScript, first | With a checkpoint | C++, first | With a checkpoint |
+|---|---|---|---|---|
+| 2,400 | 422 | 18, 20, 24 | 149 | 75, 75, 89 |
+| 4,430 | 747 | 20, 27, 33 | 200 | 54, 78, 93 |
 
 ## What a first connect trusts and costs
 

@@ -46,6 +46,8 @@ If that rule were ever broken, a read would be wrong for at most 0.9 s, and vali
 
 The read by votes is gone from both SDKs, with four requests and replies. More than a third of stake still decides `unknown_account` and `not_authorized`, which nothing can prove.
 
+The search for an unregistered account's refusals stays too. No update links to them, and a link would need state for accounts that have paid for none. No registered account uses it.
+
 The certificate relay stays. If the only validator with the last certificate dies in a halt, the others cannot prove the client's latest update without it.
 
 A client no longer falls back on its last answer when the only reachable validator forges. The read fails with the last height and its age.
