@@ -70,3 +70,7 @@ A busy validator that is cut off refuses orders, cancels too, after 400 ms. Queu
 
 An independent tester (a model) ran seven validators at 1,500 orders/s. With 150 kB/s per link, 0.6 to 1.75 blocks came per second, and 35-46% of orders were refused, against 1-7% and longer gaps
 with release 0.4.0. With 90 kB/s, one gap was 6.2 s.
+
+## Since
+
+A [window](../decisions/one-window.md) has replaced `SlowLinkLimiter`. `SlowLinkTest` holds the successors of its tests, and `SlowLinks.KeepTheirCapacityAndTheBlockRateAfterTheOnset` the full rate.

@@ -15,7 +15,7 @@ paces. [docs/flow-control.md](../../docs/flow-control.md#overload) has the rules
 - **Orders that came before the lane was late stay in the window.** A microburst ends before its first order is late, so it needs no estimate of the capacity.
 - **The four limits of a grant are all that the ledger sees.** The separate pace, its overdraft rule and its exemption for direct orders are gone.
 
-Deleted: `StageQueue`, `SlowLinkLimiter`, `UnfinalizedOrders`, the surge detector, and the bounds on unfinalized orders, on unexecuted blocks and for partitions.
+Deleted: `StageQueue`, `SlowLinkLimiter`, `UnfinalizedOrders`, the surge detector, and the bounds on unfinalized orders and for partitions.
 
 ## Steps
 
@@ -44,3 +44,28 @@ These are simulator runs with 7 validators, on 1 to 8 seeds. Each row includes t
 | Scaling the shares by the age of the last result | No gain |
 | No limit at all, in [K21](../bugs/k21-refusals-below-capacity.md)'s test | Blocks stopped for good. Lanes held 2.2 copies of each order, so that load is above the capacity |
 | My guess that a hot lane was left out of blocks as withholding | A trace of each leader's choice showed that it never was |
+| The cube of the distance from the share, for the overdraft | An account with three times the collateral stayed below its share on 2 of 8 seeds. The square passed those two |
+| Deleting the bound on unexecuted blocks | A quiet lane never fills its window, so a validator that was about to stop voting refused nothing. The bound stays |
+
+## Result
+
+The unexecuted window's tolerance became 1 s, with a path delay of at least 50 ms, so that all lanes have one target. The limiters had 50 named constants and 790 lines, and now have 24 and about 540.
+
+| Simulator | Before | After |
+|---|---|---|
+| Four times execution's capacity | Every action refused, 5 blocks a second | The full rate, 20 blocks a second |
+| Twice the capacity of links 50 times slower than configured | 7 to 23 blocks a second from the seventh second | 20 blocks a second, after a gap of 0.5 s |
+| The 13 hardest tests on four new seeds | 51 of 52 pass | 47 of 52 pass |
+
+The last row is worse. Its builds also differ in other changes of timing. Four failures are a slow recovery from the onset on full links: 36 blocks for 38, or 0.80 and 0.87 of the capacity. In the fifth, clients left the direct path.
+The one earlier failure refused 1,146 orders of quiet lanes. Neither the cube nor a tolerance of 800 ms changed the count of slow recoveries.
+
+In `peak_model`, on three seeds each, no order was refused or dropped. The longest gap was 77-108 ms when 32% of stake was killed, and 90-118 ms when it lost power.
+Four validators on four shared cores refused 6.7% of a cascade at 25,000 orders/s before, and 5.2% and 1.2% after, with a tolerance of 800 ms. Those cores were the limit.
+
+## Not solved
+
+- **K18's gap.** A microburst that must be absorbed stops blocks for 380 ms, because a block needs every order that its leader promised. No limiter can do better. A limit on promises could.
+- **K21.** An order of a stalled ingress travels in its lane, in a leader's, and again after its client moves. An ingress would have to skip orders that another lane has.
+- **K31** is unchanged.
+- A client that moves gets a new open window on each lane.

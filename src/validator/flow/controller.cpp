@@ -24,7 +24,9 @@ constexpr WindowOptions execution_options{.target_queue_delay = 100ms,
 // Backlog::direct_entries_per_second, and for all lanes together of Backlog::verifications_per_second.
 constexpr double max_undelivered_seconds = 0.3;
 constexpr double max_unverified_seconds = 0.5;
-// The part of the lane's room in one block that each Priority may fill.
+// A validator stops voting at 30, whatever the size of this lane's window.
+constexpr double max_unexecuted_block_count = 28;
+// The part of that, and of the lane's room in one block, that each Priority may fill.
 constexpr std::array<double, priority_count> fill_ratios{0.7, 0.8, 0.9, 1};
 // Consensus recovers from failed rounds only once the links are empty, so a lane under pressure drains them then.
 constexpr Duration max_finality_wait = 110ms;
@@ -110,15 +112,17 @@ Grant Controller::compute_grant(Instant now, const LaneProgress& lane, const Bac
   for (size_t priority = 0; priority < priority_count; ++priority) {
     const int64_t lane_room = backlog.free_order_count - backlog.lane_order_capacity +
                               std::llround(fill_ratios.at(priority) * static_cast<double>(backlog.lane_order_capacity));
-    grant.admission_limits.at(priority) =
-        std::min({execution_limits.at(priority), delivery_limits.at(priority), lane.admitted_count + lane_room});
+    const bool can_execute =
+        backlog.unexecuted_block_count < static_cast<int64_t>(fill_ratios.at(priority) * max_unexecuted_block_count);
+    grant.admission_limits.at(priority) = std::min({execution_limits.at(priority), delivery_limits.at(priority),
+                                                    lane.admitted_count + (can_execute ? lane_room : 0)});
   }
   if (undelivered_.is_under_pressure(now)) {
     grant.bottleneck = Stage::network;
   } else if (unexecuted_.is_under_pressure(now)) {
     grant.bottleneck = slowest_stage_;
   } else if (grant.admission_limits.front() <= lane.admitted_count) {
-    grant.bottleneck = Stage::consensus;
+    grant.bottleneck = lane.find_fullest_stage();
   }
   grant.proven_orders_per_second = static_cast<double>(backlog.lane_count) *
                                    (grant.bottleneck == Stage::network ? undelivered_ : unexecuted_).get_proven_rate();

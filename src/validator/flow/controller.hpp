@@ -24,6 +24,7 @@ struct Backlog {
   std::optional<double> direct_entries_per_second;  // what this lane sends to all peers together without relays
   double verifications_per_second = 0;
   int64_t unverified_order_count = 0;  // in all lanes
+  int64_t unexecuted_block_count = 0;
   size_t lane_count = 1;
   Duration quorum_round_trip{};
 };

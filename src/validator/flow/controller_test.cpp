@@ -180,7 +180,12 @@ TEST_F(ControllerTest, AStageThatCompletesNothingBoundsTheBacklogAndRefusesCance
   }
 }
 
-TEST_F(ControllerTest, AFullLaneRefusesCancelsLast) {
+TEST_F(ControllerTest, ExecutionBacklogAndAFullLaneRefuseCancelsLast) {
+  backlog.unexecuted_block_count = 25;
+  EXPECT_EQ(compute_free_counts(), FreeCounts({0, 0, 0, 100'000}));
+  backlog.unexecuted_block_count = 28;
+  EXPECT_EQ(compute_free_counts(), FreeCounts());
+  backlog.unexecuted_block_count = 0;
   backlog.free_order_count = 10'007;
   EXPECT_EQ(compute_free_counts(), FreeCounts({0, 0, 7, 10'007}));
   EXPECT_EQ(grant.promise_limit, 10'007);

@@ -18,6 +18,8 @@ void FlowService::on_tick(Instant now, const protocol::Committee& committee) {
           static_cast<double>(context_.config.lanes.max_direct_bytes_per_second) / sizeof(crypto::SealedEntry),
       .verifications_per_second = verification_.estimate_capacity(),
       .unverified_order_count = static_cast<int64_t>(verification_.get_scheduler().get_undecided_order_count()),
+      .unexecuted_block_count =
+          static_cast<int64_t>((height - std::min(height, context_.ledger.get_status().executed_height)).value),
       .lane_count = committee.get_validators().size(),
       .quorum_round_trip = context_.peers.get_quorum_round_trip()};
   const flow::Grant grant = controller_.compute_grant(now, lanes_.update_progress(), backlog);
