@@ -12,7 +12,7 @@ Deribit's documentation of its MMP was the prior art: limits on quantity and del
 |---|---|---|
 | When to stop | Cancel after the fill or the taker that passes the limit; or cut the fill to the allowance | **Cut the fill.** Otherwise one large quote overshoots by its whole size, and the limit is no bound |
 | Which orders | A flag per order; post-only orders; all that are not reduce-only | **All that are not reduce-only.** They are one list per market already, so a trip is the existing bulk cancel, which takes constant time past the budget. A strategy that needs other limits gets a sub-account |
-| Window | Sliding; fixed from the first fill | **Fixed.** A sliding one needs a queue of fills per setting. The cost: two adjacent windows can fill twice the limit in a short time. Takers of one block share its time, so they are always in one window |
+| Window | Fixed from the first fill; sliding, with every fill; sliding, with groups of fills | **Sliding, with at most 9 groups.** The first version was fixed, and [filled 18 lots in 50 ms with a limit of 10](../bugs/x67-protection-fills-twice-its-limit.md). A queue of every fill has an entry for each block of a window of up to 49 days. A group spans an eighth of the window and leaves with its last fill, so the limit is never exceeded, and a fill counts for at most 1.125 windows |
 | Reset | A separate action; a timer; sending the setting again | **The setting again**, as for the dead-man switch. A timer would let quotes that were sent before the trip through |
 | Limit on delta | | Not built. With one instrument per setting, the size limit bounds it |
 

@@ -32,12 +32,12 @@ The worst block is the same without pegged orders, so they do not cause it. Its 
 | A report crosses the book | Leave it crossed; match at the report; match at the block's end | **The block's end.** Left crossed, two traders who agree would not trade, and only a prober would gain. Matching at the report would pass the block's cancels, which are promised to come first |
 | Who takes | | The pegged order, since it moved. It passes every check of a changed order, so a delisting, the band, margin and the cap on open interest all apply |
 
-Two pegged orders never cross, since they share the reference. So a crossed book always has a pegged order at the top of one side, and the search for it takes constant time.
+A crossed book always has a pegged order, or one that [cannot fill](../bugs/x68-dead-peg-refuses-post-only.md), at the top of one side, so the search for it takes constant time.
 
 ## Limits
 
 - A pegged order that takes loses its time priority for the remainder.
-- An order past its limit stays until a taker meets it, and until then refuses post-only orders that would cross it. So does an order whose owner lacks margin.
+- An order whose owner lacks margin stays until a taker meets it, and until then refuses post-only orders that would cross it.
 - A change sets the limit and not the offset.
 
 ## The encoding

@@ -80,6 +80,14 @@ void add_attachments(State& state, AccountIndex account, const PlaceOrder& entry
   }
 }
 
+bool has_unfilled_attachments(const State& state, AccountIndex account) {
+  bool is_found = false;
+  visit_trigger_orders(state, account, [&](const TriggerOrder& trigger) {
+    is_found = is_found || (trigger.phase == TriggerPhase::unfilled && !trigger.cancel_reason);
+  });
+  return is_found;
+}
+
 void cover_entry_fill(State& state, OrderKey entry, int64_t opened_size, int64_t remaining_size) {
   if (opened_size == 0) {
     if (remaining_size == 0) record_ended_entry(state, entry, CancelReason::linked_order);

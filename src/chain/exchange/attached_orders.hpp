@@ -10,6 +10,7 @@ namespace tuvalo::exchange {
 [[nodiscard]] TradingResult check_attachments(State& state, AccountIndex account, const protocol::PlaceOrder& entry,
                                               int64_t limit_price);
 void add_attachments(State& state, AccountIndex account, const protocol::PlaceOrder& entry);
+bool has_unfilled_attachments(const State& state, AccountIndex account);
 
 // These accept the key of any order.
 void cover_entry_fill(State& state, OrderKey entry, int64_t opened_size, int64_t remaining_size);

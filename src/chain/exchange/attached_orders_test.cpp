@@ -89,5 +89,24 @@ TEST_F(AttachedOrders, ARefusalPlacesNothing) {
   EXPECT_EQ(list_open_sizes().size(), max_triggers_per_account - 1);
 }
 
+TEST_F(AttachedOrders, ALossOfCollateralLeavesNoEntryWithoutThem) {
+  MarketParameters parameters = make_test_market("SMALLUSDC");
+  parameters.tick = {1, 4};
+  parameters.tick_lot_value = 100;
+  const MarketId small_market = add_market(parameters, 100);
+  const AccountIndex account = add_account(to_usd(150));
+  trade(account, maker, 2, 100);
+  for (int count = 0; count < 70; ++count) {
+    PlaceOrder entry = make_entry();
+    entry.market = small_market;
+    ASSERT_EQ(apply(account, entry), "ok");
+  }
+  // The loss leaves 10 USD, which backs 104 entries of each kind.
+  set_price(30);
+  for (int count = 0; count < 3; ++count) advance_block();
+  EXPECT_EQ(get_position(account), 2);
+  EXPECT_THAT(get_view(account).open_orders.size(), testing::AnyOf(0, 210));
+}
+
 }  // namespace
 }  // namespace tuvalo::exchange

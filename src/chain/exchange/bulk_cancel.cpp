@@ -186,6 +186,8 @@ void queue_cancelled_list(State& state, AccountIndex account, Position& position
 
 void mark_trigger_cancelled(State& state, AccountIndex account, TriggerOrder& trigger, CancelReason reason) {
   state.accounts[account].protective_count -= trigger.is_protective() ? 1 : 0;
+  if (trigger.get_expiry_time_ms() != 0)
+    state.expiry_queue.erase({trigger.get_expiry_time_ms(), {account, trigger.order.client_order_id}});
   trigger.cancel_reason = reason;
   --state.accounts[account].trigger_count;
   if (state.accounts[account].cancelled_trigger_count++ == 0) state.cancelled_orders.try_emplace(account);
@@ -193,17 +195,17 @@ void mark_trigger_cancelled(State& state, AccountIndex account, TriggerOrder& tr
 
 void cancel_expired_orders(State& state) {
   auto& queue = state.expiry_queue;
-  for (int64_t count = 0; count < expiries_per_block && !queue.empty() && queue.begin()->first <= state.time_ms;) {
+  for (int64_t count = 0; count < expiries_per_block && !queue.empty() && queue.begin()->first <= state.time_ms;
+       ++count) {
     const OrderKey key = queue.extract(queue.begin()).value().second;
     const OrderIndex index = state.books.find_order(key);
-    // A snapshot omits the expiry of a marked resting order, so marked orders must not count.
-    if (index != no_index ? is_cancelled(state, state.books[index]) : state.triggers.at(key).cancel_reason.has_value())
-      continue;
-    ++count;
-    if (index != no_index) {
-      cancel_resting_order(state, index, CancelReason::good_till_date);
-    } else {
+    if (index == no_index) {
       cancel_trigger_order(state, key, CancelReason::good_till_date);
+    } else if (is_cancelled(state, state.books[index])) {
+      // Marking a list cannot visit its orders, so their expiries stay in the queue and use the budget.
+      state.order_terms.at(key).expiry_time_ms = 0;
+    } else {
+      cancel_resting_order(state, index, CancelReason::good_till_date);
     }
   }
 }

@@ -1,5 +1,6 @@
 #include "exchange/collateral.hpp"
 
+#include "exchange/attached_orders.hpp"
 #include "exchange/bulk_cancel.hpp"
 #include "exchange/dead_man_switch.hpp"
 #include "exchange/id_compaction.hpp"
@@ -35,8 +36,11 @@ void cancel_orders_above(State& state, AccountIndex index, int64_t limit) {
     cancel_orders(state, index, filter, CancelReason::insufficient_collateral);
   };
   if (account.resting_order_count > limit) cancel({.scope = protocol::CancelScope::resting, .spares_protective = true});
-  if (account.trigger_count - account.protective_count > limit)
-    cancel({.scope = protocol::CancelScope::triggers, .spares_protective = true});
+  if (account.trigger_count - account.protective_count > limit) {
+    // An entry must not outlive its attachments.
+    cancel({.scope = has_unfilled_attachments(state, index) ? protocol::CancelScope::all : protocol::CancelScope::triggers,
+            .spares_protective = true});
+  }
   if (account.trigger_count > limit && is_trigger_table_crowded(state)) cancel({});
 }
 

@@ -28,6 +28,8 @@ inline constexpr uint32_t min_dead_man_timeout_ms = 100;
 // A block checks one trailing stop for each rate in use, so the rates are few.
 inline constexpr uint16_t trailing_step_bps = 10;
 inline constexpr uint16_t max_trailing_bps = 1'000;
+// Maker protection counts a fill for its window and up to this fraction of one more, which bounds its state.
+inline constexpr uint64_t fill_groups_per_window = 8;
 
 // Windows, in blocks. Each covers the longest time from the signing of an action to its execution.
 inline constexpr uint64_t blocked_id_blocks = 40;

@@ -22,6 +22,38 @@ void remove_protection(State& state, AccountIndex account, MarketId market) {
 
 }  // namespace
 
+int64_t MakerProtection::sum_filled_size(uint64_t time_ms) const {
+  int64_t size = 0;
+  for (const FillGroup& group : fill_groups) size += time_ms < group.last_time_ms + setting.window_ms ? group.size : 0;
+  return size;
+}
+
+uint16_t MakerProtection::count_fills() const {
+  int64_t count = 0;
+  for (const FillGroup& group : fill_groups) count += group.count;
+  return static_cast<uint16_t>(std::min<int64_t>(count, UINT16_MAX));
+}
+
+bool MakerProtection::is_tripped() const {
+  return (setting.max_size.value != 0 && sum_filled_size() >= setting.max_size.value) ||
+         (setting.max_fill_count != 0 && count_fills() >= setting.max_fill_count);
+}
+
+int64_t MakerProtection::get_allowance(uint64_t time_ms) const {
+  if (is_tripped()) return 0;
+  return setting.max_size.value == 0 ? max_size : setting.max_size.value - sum_filled_size(time_ms);
+}
+
+void MakerProtection::add_fill(uint64_t time_ms, int64_t size) {
+  std::erase_if(fill_groups, [&](const FillGroup& group) { return time_ms >= group.last_time_ms + setting.window_ms; });
+  if (fill_groups.empty() || (time_ms - fill_groups.back().first_time_ms) * fill_groups_per_window >= setting.window_ms)
+    fill_groups.push_back({time_ms});
+  FillGroup& group = fill_groups.back();
+  group.last_time_ms = time_ms;
+  group.size += size;
+  group.count += group.count < UINT16_MAX ? 1 : 0;
+}
+
 TradingResult check_protection_fields(const protocol::SetMakerProtection& setting) {
   if (setting.max_size.value < 0 || setting.max_size.value > max_size) return refuse(TradingRefusal::invalid_size);
   if (setting.has_limit() == (setting.window_ms != 0)) return {};
@@ -49,8 +81,8 @@ void count_quote_fill(State& state, AccountIndex account, MarketId market, int64
   MakerProtection& protection = state.maker_protections.at({account, market});
   protection.add_fill(state.time_ms, size);
   if (!protection.is_tripped()) return;
-  state.emit(account, MakerProtectionEvent{market, ProtectionStatus::tripped, Size(protection.filled_size),
-                                           protection.fill_count});
+  state.emit(account, MakerProtectionEvent{market, ProtectionStatus::tripped, Size(protection.sum_filled_size()),
+                                           protection.count_fills()});
   cancel_orders(state, account, {.market = market, .is_quotes_only = true}, CancelReason::maker_protection);
 }
 

@@ -104,5 +104,30 @@ TEST_F(MakerProtectionTest, CollateralBacksTheSettings) {
   EXPECT_EQ(describe(exchange.withdraw(account, to_usd(1))), "ok");
 }
 
+TEST_F(MakerProtectionTest, TheLimitHoldsInAWindowThatStartsAtAnyTime) {
+  ASSERT_EQ(apply(maker, SetMakerProtection{market, 1'000, Size(10)}), "ok");
+  place_asks(1, 100);
+  buy(1);
+  advance_block(950);
+  buy(8);
+  advance_block(50);
+  buy(100);
+  EXPECT_EQ(get_position(maker), -11);
+}
+
+TEST_F(MakerProtectionTest, SteadyFillsTripItOnlyNearTheLimit) {
+  // 20 fills per second, of which at most 1.125 s count.
+  ASSERT_EQ(apply(maker, SetMakerProtection{market, 1'000, Size(0), 24}), "ok");
+  place_asks(1, 1'000);
+  for (int count = 0; count < 100; ++count) {
+    buy(1);
+    advance_block();
+    exchange = decode<Exchange>(encode(exchange)).value();
+  }
+  EXPECT_EQ(get_position(maker), -100);
+  for (int count = 0; count < 30; ++count) buy(1);
+  EXPECT_THAT(get_position(maker), testing::AllOf(testing::Lt(-100), testing::Ge(-105)));
+}
+
 }  // namespace
 }  // namespace tuvalo::exchange

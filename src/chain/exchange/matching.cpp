@@ -250,6 +250,25 @@ std::optional<CancelReason> match(State& state, Market& market, Taker& taker) {
   return std::nullopt;
 }
 
+TradingResult check_post_only(State& state, const Market& market, const Taker& taker) {
+  Account& account = state.accounts[taker.account];
+  const int64_t step_limit = compute_step_limit(state, account, StepKind::fill_or_kill_check);
+  int64_t step_count = 0;
+  TradingResult result;
+  visit_open_orders(state, market.id, get_opposite(taker.side), taker.limit_price, [&](OrderIndex index) {
+    if (!find_violated_term(state, state.books[index])) {
+      result = refuse(TradingRefusal::post_only_would_cross);
+    } else if (step_count == step_limit) {
+      result = refuse(TradingRefusal::work_limit);
+    } else {
+      ++step_count;
+    }
+    return result.has_value();
+  });
+  charge_steps(state, account, step_count, StepKind::fill_or_kill_check);
+  return result;
+}
+
 TradingResult check_fill_or_kill(State& state, const Market& market, Taker taker) {
   Account& account = state.accounts[taker.account];
   const int64_t step_limit = compute_step_limit(state, account, StepKind::fill_or_kill_check);

@@ -134,12 +134,7 @@ class OrderBooks {
     return books_[market].values[1 - static_cast<size_t>(taker_side)].get_best_key() >=
            -get_sign(taker_side) * limit_price;
   }
-  // Whether `order`, which is in no book yet, crosses one that is pegged if it is, and fixed if it is not.
-  bool is_crossing_own_kind(const Order& order) const {
-    const Trees& trees = books_[order.market][get_opposite(order.side)];
-    return (order.is_pegged ? trees.pegged : trees.fixed).best_key >= -get_key(order);
-  }
-  // Whether the best bid has reached the best ask. Only a new reference or a cancelled order causes that.
+  // Whether the best bid has reached the best ask. That takes a new reference, or an order that cannot fill.
   bool is_crossed(MarketId market) const {
     return books_[market][Side::buy].get_best_key() >= -books_[market][Side::sell].get_best_key();
   }

@@ -149,9 +149,7 @@ TradingResult check_entry(State& state, const Entry& entry, int64_t replaced_siz
   if (market.get_notional(taker.limit_price, taker.remaining_size) > max_notional)
     return refuse(TradingRefusal::overflow);
   TUVALO_TRY(check_margin(state, entry, replaced_size));
-  if (entry.time_in_force == TimeInForce::post_only && entry.is_crossing) {
-    return refuse(TradingRefusal::post_only_would_cross);
-  }
+  if (entry.time_in_force == TimeInForce::post_only && entry.is_crossing) return check_post_only(state, market, taker);
   return entry.time_in_force == TimeInForce::fok ? check_fill_or_kill(state, market, taker) : TradingResult();
 }
 
@@ -180,7 +178,7 @@ TradingResult check_new_entry(State& state, const Entry& entry) {
 
 // Lowers the entry's remaining size by what trades. Returns why the remainder must not rest.
 std::optional<CancelReason> match_entry(State& state, Entry& entry) {
-  if (!entry.is_crossing) return std::nullopt;
+  if (!entry.is_crossing || entry.time_in_force == TimeInForce::post_only) return std::nullopt;
   // A copy, so that the entry of an order that only rests never needs an address.
   Taker matched = entry.taker;
   const std::optional<CancelReason> reason = match(state, entry.market, matched);
@@ -542,7 +540,7 @@ void fire_trigger(State& state, OrderKey key) {
   execute_protective_order(state, key.account, trigger);
 }
 
-void reenter_pegged_order(State& state, OrderIndex index) {
+void resolve_crossed_order(State& state, OrderIndex index) {
   const Order old_order = state.books[index];
   if (has_expired_switch(state, old_order.account, old_order.market))
     return cancel_resting_order(state, index, CancelReason::dead_man_switch);

@@ -29,8 +29,9 @@ void expire_blocked_ids(State& state);
 // position is never refused: what it can neither trade nor rest waits in `State::fired_triggers`.
 void fire_trigger(State& state, OrderKey key);
 
-// Takes a pegged order that crosses the book out of it, and enters it like a changed one. A refusal cancels it.
-void reenter_pegged_order(State& state, OrderIndex index);
+// Cancels an order that crosses the book if it cannot fill. Otherwise the order is pegged, and enters like a changed
+// one, and a refusal cancels it.
+void resolve_crossed_order(State& state, OrderIndex index);
 
 // The order as its owner would place it now.
 protocol::PlaceOrder describe_order(const State& state, const Order& order);

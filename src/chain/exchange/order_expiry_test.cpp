@@ -58,5 +58,26 @@ TEST_F(OrderExpiry, AFiredStopKeepsTryingAfterIt) {
   EXPECT_EQ(get_position(trader), 0);
 }
 
+TEST_F(OrderExpiry, OrdersThatAwaitRemovalCountTowardTheBudget) {
+  for (int64_t count = 0; count < 4 * expiries_per_block; ++count) ASSERT_EQ(apply_until(200, make_order(1, 50)), "ok");
+  advance_block();
+  ASSERT_EQ(apply(trader, CancelAll{}), "ok");
+  ASSERT_EQ(apply_until(201, make_order(1, 99)), "ok");
+  advance_block(200);
+  EXPECT_EQ(get_view(trader).open_orders.size(), 1);
+  exchange.end_block();
+  Exchange restored = decode<Exchange>(encode(exchange)).value();
+  for (int count = 0; count < 3; ++count) {
+    ++height;
+    for (Exchange* each : {&exchange, &restored}) {
+      each->begin_block(height, time_ms);
+      each->end_block();
+    }
+    EXPECT_EQ(restored.compute_state_hash(), exchange.compute_state_hash());
+  }
+  EXPECT_THAT(get_view(trader).open_orders, IsEmpty());
+  exchange.begin_block(++height, time_ms);
+}
+
 }  // namespace
 }  // namespace tuvalo::exchange

@@ -143,5 +143,38 @@ TEST_F(PeggedOrder, FillOrKillSeesEveryLevelOfAWideBook) {
   EXPECT_EQ(apply(add_account(to_usd(100'000'000)), make_fill_or_kill(600, 103'000)), "ok");
 }
 
+TEST_F(PeggedOrder, BeyondItsLimitItBlocksNoPostOnlyOrder) {
+  submit(taker, make_peg(1, 50, 1'050));
+  place(taker, 1, 1'005);
+  set_price(1'001);
+  advance_block();
+  PlaceOrder ask = make_order(-1, 1'005);
+  ask.time_in_force = TimeInForce::post_only;
+  EXPECT_EQ(apply(maker, ask), "post_only_would_cross");
+  ask.price = Price(1'006);
+  const std::array ladder{ask, make_peg(-1, 6, 1, TimeInForce::post_only)};
+  EXPECT_TRUE(exchange.place_all_or_none(maker, ladder));
+  EXPECT_THAT(finish_block_with_cancels(taker), ElementsAre("peg_limit"));
+  EXPECT_EQ(get_view(maker).open_orders.size(), 2);
+  EXPECT_EQ(get_position(maker), 0);
+}
+
+TEST_F(PeggedOrder, APostOnlyOneSurvivesACrossOfAnOrderThatCannotFill) {
+  for (int64_t count = 0; count < crossed_pegs_per_block + 7; ++count) submit(taker, make_peg(-1, -5, 995));
+  set_price(999);
+  submit(maker, make_peg(1, -1, 2'000, TimeInForce::post_only));
+  EXPECT_EQ(finish_block_with_cancels(taker).size(), crossed_pegs_per_block);
+  exchange = decode<Exchange>(encode(exchange)).value();
+  EXPECT_EQ(finish_block_with_cancels(taker).size(), 7);
+  EXPECT_EQ(get_view(maker).open_orders.size(), 1);
+}
+
+TEST_F(PeggedOrder, TheCheckOfAPostOnlyOrderHasALimitOfSteps) {
+  for (int64_t count = 0; count <= shared_step_threshold + max_account_steps; ++count)
+    submit(add_account(to_usd(1'000)), make_peg(1, 0, 1'000));
+  set_price(1'001);
+  EXPECT_EQ(apply(maker, make_peg(-1, 0, 1, TimeInForce::post_only)), "work_limit");
+}
+
 }  // namespace
 }  // namespace tuvalo::exchange

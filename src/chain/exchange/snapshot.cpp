@@ -124,7 +124,8 @@ void encode_deferred_work(Encoder& encoder, const State& state, const auto& flus
     for (const CancelledList& list : lists) {
       encoder.write(true, account, state.books[list.orders.first].market, list.reason, list.orders.count);
       state.books.visit_list(list.orders, [&](OrderIndex /*index*/, const Order& order) {
-        encoder.write(order.client_order_id, order.size);
+        encoder.write(order.client_order_id, order.size,
+                      order.has_terms ? state.order_terms.at({order.account, order.client_order_id}).expiry_time_ms : 0);
       });
     }
   }
@@ -168,7 +169,8 @@ class StateDecoder {
     repeat([&] { decode_market(); });
     repeat([&] { decode_account(); });
     for (const Market& market : state_.markets) {
-      for (const Side side : both_sides) decode_book_side(market, side);
+      const int64_t best_bid = decode_book_side(market, Side::buy);
+      check(best_bid < -decode_book_side(market, Side::sell), "two orders without terms cross");
     }
     decode_triggers();
     decode_dead_man_switches();
@@ -288,8 +290,7 @@ class StateDecoder {
            order.filled_size >= 0 &&
            (order.is_pegged || market.get_notional(order.price, order.size) <= max_notional) && market.get_mark() > 0 &&
            state_.books.get_order_count() < 2 * shared_resting_orders &&
-           state_.books.find_order({order.account, order.client_order_id}) == no_index &&
-           !state_.books.is_crossing_own_kind(order);
+           state_.books.find_order({order.account, order.client_order_id}) == no_index;
   }
 
   Order decode_order(MarketId market, Side side) {
@@ -309,13 +310,16 @@ class StateDecoder {
     return order;
   }
 
-  void decode_book_side(const Market& market, Side side) {
+  // Returns sign x the best price of an order without terms.
+  int64_t decode_book_side(const Market& market, Side side) {
+    int64_t best_key = get_widest_limit(Side::buy);
     std::pair previous_rank(INT64_MAX, true);
     while (decoder_.read<bool>()) {
       const Order order = decode_order(market.id, side);
-      if (!check(is_order_valid(market, order), "an order is invalid")) return;
+      if (!check(is_order_valid(market, order), "an order is invalid")) break;
       const std::pair rank(get_sign(side) * state_.books.get_price(order), !order.is_pegged);
-      if (!check(rank <= std::exchange(previous_rank, rank), "the orders are not in their order of priority")) return;
+      if (!check(rank <= std::exchange(previous_rank, rank), "the orders are not in their order of priority")) break;
+      if (!order.has_terms) best_key = std::max(best_key, rank.first);
       Account& account = state_.accounts[order.account];
       Position& position = account.positions.find_or_add(market.id);
       const bool fits_position = order.reduce_only ? position.get_closable_lots(side) > 0
@@ -323,6 +327,7 @@ class StateDecoder {
       if (check(fits_position, "an order does not fit its position"))
         add_resting_order(state_, account, position, order);
     }
+    return best_key;
   }
 
   void decode_triggers() {
@@ -411,6 +416,15 @@ class StateDecoder {
     }
   }
 
+  bool are_fill_groups_valid(const std::vector<FillGroup>& groups) const {
+    uint64_t previous_time_ms = 0;
+    return groups.size() <= fill_groups_per_window + 1 && std::ranges::all_of(groups, [&](const FillGroup& group) {
+             return is_within(group.first_time_ms, std::exchange(previous_time_ms, group.last_time_ms),
+                              group.last_time_ms) &&
+                    group.last_time_ms <= state_.time_ms && is_within(group.size, 1, max_notional);
+           });
+  }
+
   void decode_maker_protections() {
     decoder_.read(state_.maker_protections);
     for (const auto& [key, protection] : state_.maker_protections) {
@@ -418,7 +432,7 @@ class StateDecoder {
       const protocol::SetMakerProtection& setting = protection.setting;
       const bool is_valid = has_account(account) && has_market(market) && setting.market == market &&
                             setting.window_ms != 0 && check_protection_fields(setting) &&
-                            is_within(protection.filled_size, 0, max_notional);
+                            are_fill_groups_valid(protection.fill_groups);
       if (!check(is_valid, "a maker protection is invalid")) return;
       Account& owner = state_.accounts[account];
       owner.has_maker_protection = true;
@@ -495,17 +509,25 @@ class StateDecoder {
   void decode_cancelled_list() {
     Order order;
     CancelledList list;
-    std::vector<std::pair<ClientOrderId, int64_t>> orders;
-    decoder_.read(order.account, order.market, list.reason, orders);
+    std::vector<std::tuple<ClientOrderId, int64_t, uint64_t>> orders;  // With the size and the expiry.
+    decoder_.read(order.account, order.market, list.reason);
+    repeat([&] {
+      auto& [id, size, expiry_time_ms] = orders.emplace_back();
+      decoder_.read(id, size);
+      if (!is_old_format()) decoder_.read(expiry_time_ms);
+    });
     const auto& earlier = state_.cancelled_orders;
     const bool is_valid = has_account(order.account) && has_market(order.market) && !orders.empty() &&
                           (earlier.empty() || earlier.rbegin()->first <= order.account);
     if (!check(is_valid, "a list of cancelled orders is invalid")) return;
     for (; !orders.empty(); orders.pop_back()) {
-      std::tie(order.client_order_id, order.size) = orders.back();
+      OrderTerms terms;
+      std::tie(order.client_order_id, order.size, terms.expiry_time_ms) = orders.back();
       const OrderKey key{order.account, order.client_order_id};
       const bool is_new = state_.books.find_order(key) == no_index && !state_.triggers.contains(key);
       if (!check(is_new && is_within(order.size, 1, max_size), "a cancelled order is invalid")) return;
+      order.has_terms = terms.expiry_time_ms != 0;
+      if (order.has_terms) add_order_terms(state_, key, terms);
       state_.books.insert_detached(order, list.orders);
     }
     queue_cancelled_list(state_, order.account, state_.accounts[order.account].positions.find_or_add(order.market),

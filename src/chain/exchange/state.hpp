@@ -40,7 +40,9 @@ struct TriggerOrder {
     return order.reduce_only && phase != TriggerPhase::dormant && phase != TriggerPhase::unfilled && !cancel_reason;
   }
   // The remainder of a fired order keeps trying, whatever its expiry.
-  uint64_t get_expiry_time_ms() const { return phase == TriggerPhase::fired ? 0 : order.expiry_time_ms; }
+  uint64_t get_expiry_time_ms() const {
+    return phase == TriggerPhase::fired || cancel_reason ? 0 : order.expiry_time_ms;
+  }
 };
 
 // The terms of a resting order that few orders have, and for which Order has no room.
@@ -50,29 +52,29 @@ struct OrderTerms {
   TUVALO_FIELDS(peg_limit, expiry_time_ms)
 };
 
-// The setting of one account in one market, and the fills of its quotes in the latest window.
+// Consecutive fills of protected quotes, which leave the window together, when the last one does.
+struct FillGroup {
+  uint64_t first_time_ms = 0;
+  uint64_t last_time_ms = 0;
+  int64_t size = 0;
+  uint16_t count = 0;  // It saturates.
+  TUVALO_FIELDS(first_time_ms, last_time_ms, size, count)
+};
+
+// The setting of one account in one market, and the fills of its quotes in the window that ends at the latest one.
 struct MakerProtection {
   protocol::SetMakerProtection setting;
-  uint64_t window_end_ms = 0;
-  int64_t filled_size = 0;
-  uint16_t fill_count = 0;
-  TUVALO_FIELDS(setting, window_end_ms, filled_size, fill_count)
+  std::vector<FillGroup> fill_groups{};  // Oldest first, and at most `fill_groups_per_window` + 1.
+  TUVALO_FIELDS(setting, fill_groups)
 
-  bool is_tripped() const {
-    return (setting.max_size.value != 0 && filled_size >= setting.max_size.value) ||
-           (setting.max_fill_count != 0 && fill_count >= setting.max_fill_count);
-  }
+  // Omits the groups that have left the window by `time_ms`.
+  int64_t sum_filled_size(uint64_t time_ms = 0) const;
+  uint16_t count_fills() const;
+
+  bool is_tripped() const;
   // The most lots that the next fill may have.
-  int64_t get_allowance(uint64_t time_ms) const {
-    if (is_tripped()) return 0;
-    if (setting.max_size.value == 0) return max_size;
-    return setting.max_size.value - (time_ms < window_end_ms ? filled_size : 0);
-  }
-  void add_fill(uint64_t time_ms, int64_t size) {
-    if (time_ms >= window_end_ms) *this = {setting, time_ms + setting.window_ms};
-    filled_size += size;
-    fill_count += fill_count < UINT16_MAX ? 1 : 0;
-  }
+  int64_t get_allowance(uint64_t time_ms) const;
+  void add_fill(uint64_t time_ms, int64_t size);
 };
 
 // Resting orders that were cancelled together and await removal.

@@ -56,13 +56,15 @@ bool must_wait(const State& state, Account& account, const protocol::PlaceOrder&
          !get_group_margins(state, account, *position).is_under_water();
 }
 
-// The best bid or the best ask, whichever is pegged, if they cross. Two pegged or two fixed orders never do.
-OrderIndex find_crossed_peg(State& state, MarketId market) {
+// If the best bid and the best ask cross: one whose terms forbid a fill, or else a pegged one. The bid goes first.
+OrderIndex find_crossed_order(State& state, MarketId market) {
   if (!state.books.is_crossed(market)) return no_index;
   const OrderIndex bid = find_open_match(state, market, Side::buy, get_widest_limit(Side::buy));
   if (bid == no_index) return no_index;
   const OrderIndex ask = find_open_match(state, market, Side::sell, state.books.get_price(state.books[bid]));
-  return ask != no_index && state.books[bid].is_pegged ? bid : ask;
+  if (ask == no_index) return no_index;
+  if (find_violated_term(state, state.books[bid])) return bid;
+  return find_violated_term(state, state.books[ask]) || !state.books[bid].is_pegged ? ask : bid;
 }
 
 }  // namespace
@@ -73,9 +75,9 @@ void match_crossed_pegs(State& state) {
   for (size_t turn = 0; turn < state.markets.size(); ++turn) {
     const Market& market = state.markets[(state.height + turn) % state.markets.size()];
     for (; orders_left > 0 && state.budget.trigger_steps > 0; --orders_left) {
-      const OrderIndex index = find_crossed_peg(state, market.id);
+      const OrderIndex index = find_crossed_order(state, market.id);
       if (index == no_index || !market.can_fire(state.time_ms)) break;
-      reenter_pegged_order(state, index);
+      resolve_crossed_order(state, index);
     }
   }
 }

@@ -5,7 +5,8 @@
 
 namespace tuvalo::exchange {
 
-// Enters again, within the block's work, the pegged orders that a report has moved across a fixed order.
+// Enters again, within the block's work, the pegged orders that a report has moved across a fixed order, and
+// cancels the crossed orders that cannot fill.
 void match_crossed_pegs(State& state);
 
 // Fires due orders within the block's work. The markets take turns.

@@ -161,6 +161,10 @@ int64_t Model::defer_cancels(AccountIndex account, CancelReason reason, std::vec
       ++trigger_count;
     } else {
       deferred.resting_orders.push_back(make_cancel_event(erase_order(account, id).order, reason));
+      if (const uint64_t expiry_time_ms = open.order.expiry_time_ms; expiry_time_ms != 0) {
+        expiries_.emplace(expiry_time_ms, account, id);
+        deferred.expiry_times_ms.emplace(id, expiry_time_ms);
+      }
       lists.emplace(open.order.market, open.order.reduce_only);
     }
   }
@@ -184,8 +188,12 @@ void Model::finish_deferred_cancels() {
     if (entry == deferred_cancels_.end()) entry = deferred_cancels_.begin();
     auto& [account, deferred] = *entry;
     int64_t count = 0;
-    for (; count < 16 && !deferred.resting_orders.empty(); ++count, deferred.resting_orders.pop_front())
-      report_cancel(account, deferred.resting_orders.front());
+    for (; count < 16 && !deferred.resting_orders.empty(); ++count, deferred.resting_orders.pop_front()) {
+      const OrderCancelledEvent& event = deferred.resting_orders.front();
+      report_cancel(account, event);
+      if (const auto expiry = deferred.expiry_times_ms.extract(event.client_order_id))
+        expiries_.erase({expiry.mapped(), account, event.client_order_id});
+    }
     for (; count < 16 && !deferred.triggers.empty(); ++count)
       finish_trigger_cancel(account, deferred.triggers.begin()->first);
     budget -= count;
@@ -202,7 +210,8 @@ void Model::cancel_expired_orders() {
   for (int count = 0; count < 8'192 && !expiries_.empty(); ++count) {
     const auto [time_ms, account, id] = *expiries_.begin();
     if (time_ms > time_ms_) return;
-    cancel_order(account, id, CancelReason::good_till_date);
+    expiries_.erase(expiries_.begin());
+    if (find_order(account, id) != nullptr) cancel_order(account, id, CancelReason::good_till_date);
   }
 }
 

@@ -50,8 +50,11 @@ void Model::cancel_orders_above(AccountIndex account, const Integer& max_count) 
       return is_trigger(order) == cancels_triggers && !is_protective(account, order);
     };
     const auto& orders = cancels_triggers ? traders_[account].triggers : traders_[account].resting_orders;
-    if (std::ranges::count_if(orders, [&](const auto& entry) { return is_selected(entry.second.order); }) > max_count)
-      cancel_where(account, CancelReason::insufficient_collateral, is_selected);
+    if (std::ranges::count_if(orders, [&](const auto& entry) { return is_selected(entry.second.order); }) <= max_count)
+      continue;
+    const bool has_entries = std::ranges::any_of(orders, [](const auto& entry) { return entry.second.is_unfilled; });
+    cancel_where(account, CancelReason::insufficient_collateral,
+                 [&](const PlaceOrder& order) { return is_selected(order) || (has_entries && !is_trigger(order)); });
   }
 }
 

@@ -119,6 +119,23 @@ std::pair<bool, int64_t> Model::simulate_match(AccountIndex account, PlaceOrder 
   return {order.size.value == 0, step_count};
 }
 
+// Each order that it crosses and that cannot fill costs a step.
+Refusal Model::check_post_only(AccountIndex account, const PlaceOrder& order) {
+  const int sign = to_sign(order.side);
+  if (find_best(order.market, sign, get_price(order)) == nullptr) return std::nullopt;
+  const int64_t step_limit = get_step_limit(account, /*is_check=*/true);
+  int64_t step_count = 0;
+  bool would_trade = false;
+  visit_book(order.market, -sign, [&](const OpenOrder& resting) {
+    if (sign * get_price(resting.order) > sign * get_price(order)) return false;
+    would_trade = !find_violated_term(resting.order);
+    return !would_trade && ++step_count <= step_limit;
+  });
+  charge_steps(account, std::min(step_count, step_limit), /*is_check=*/true);
+  if (would_trade) return TradingRefusal::post_only_would_cross;
+  return step_count > step_limit ? TradingRefusal::work_limit : Refusal();
+}
+
 // A failed check costs steps: those of the book's depth if that is too small, and otherwise those of the match.
 Refusal Model::check_fill_or_kill(AccountIndex account, const PlaceOrder& order) {
   const int sign = to_sign(order.side);

@@ -141,6 +141,7 @@ class Model {
   Leg make_maker_leg(const OpenOrder& resting, int64_t size) const;
   std::optional<CancelReason> match(AccountIndex account, PlaceOrder& order, bool is_liquidation, int64_t& steps_left);
   std::pair<bool, int64_t> simulate_match(AccountIndex account, PlaceOrder order, int64_t step_limit);
+  Refusal check_post_only(AccountIndex account, const PlaceOrder& order);
   Refusal check_fill_or_kill(AccountIndex account, const PlaceOrder& order);
 
   // fees.cpp
@@ -152,7 +153,8 @@ class Model {
   // pegs.cpp
   Refusal check_peg(const PlaceOrder& order) const;
   std::optional<CancelReason> find_lapse(const OpenOrder& resting) const;
-  void reenter_peg(OpenOrder open);
+  std::optional<CancelReason> find_violated_term(const PlaceOrder& order) const;
+  void resolve_crossed_order(OpenOrder open);
   void match_crossed_pegs();
 
   // protections.cpp

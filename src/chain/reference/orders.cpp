@@ -131,8 +131,7 @@ Refusal Model::check_entry(AccountIndex account, const PlaceOrder& order, bool i
   if (sign * price > sign * get_band_limit(market, sign)) return TradingRefusal::outside_price_band;
   if (get_value(market, price, order.size.value) > raise_two(56)) return TradingRefusal::overflow;
   if (const Refusal refusal = check_margin(account, order, is_market_order)) return refusal;
-  if (order.time_in_force == TimeInForce::post_only && find_best(market, sign, price) != nullptr)
-    return TradingRefusal::post_only_would_cross;
+  if (order.time_in_force == TimeInForce::post_only) return check_post_only(account, order);
   return order.time_in_force == TimeInForce::fok ? check_fill_or_kill(account, order) : std::nullopt;
 }
 
@@ -153,7 +152,8 @@ std::optional<CancelReason> Model::match_order(AccountIndex account, PlaceOrder&
 // Requires that check_entry() accepts `order`. `filled` is what it traded before a modify.
 void Model::enter(AccountIndex account, PlaceOrder order, int64_t filled) {
   const int64_t size = order.size.value;
-  std::optional<CancelReason> reason = match_order(account, order);
+  std::optional<CancelReason> reason;
+  if (order.time_in_force != TimeInForce::post_only) reason = match_order(account, order);
   if (order.size.value == 0) return;
   if (!reason && !can_rest(order)) reason = CancelReason::immediate_or_cancel;
   if (reason) {

@@ -16,8 +16,11 @@ Refusal Model::check_peg(const PlaceOrder& order) const {
 
 // Why a resting order can no longer trade with anyone, if so.
 std::optional<CancelReason> Model::find_lapse(const OpenOrder& resting) const {
-  const PlaceOrder& order = resting.order;
-  if (has_switch_expired(resting.owner, order)) return CancelReason::dead_man_switch;
+  if (has_switch_expired(resting.owner, resting.order)) return CancelReason::dead_man_switch;
+  return find_violated_term(resting.order);
+}
+
+std::optional<CancelReason> Model::find_violated_term(const PlaceOrder& order) const {
   if (has_expired(order)) return CancelReason::good_till_date;
   if (!order.peg_offset) return std::nullopt;
   if (!is_fresh(order.market)) return CancelReason::stale_oracle;
@@ -26,7 +29,7 @@ std::optional<CancelReason> Model::find_lapse(const OpenOrder& resting) const {
   return std::nullopt;
 }
 
-void Model::reenter_peg(OpenOrder open) {
+void Model::resolve_crossed_order(OpenOrder open) {
   const PlaceOrder& order = open.order;
   if (const auto reason = find_lapse(open)) return cancel_order(open.owner, order.client_order_id, *reason);
   erase_order(open.owner, order.client_order_id);
@@ -37,7 +40,8 @@ void Model::reenter_peg(OpenOrder open) {
   }
 }
 
-// A report may have moved pegged orders across fixed ones. The markets take turns at going first.
+// A report may have moved pegged orders across fixed ones, and a post-only order may have crossed orders that cannot
+// fill. The markets take turns at going first.
 void Model::match_crossed_pegs() {
   steps_ = {};
   int count = 0;
@@ -47,7 +51,8 @@ void Model::match_crossed_pegs() {
       const OpenOrder* bid = find_best(market, -1, -INT64_MAX);
       const OpenOrder* ask = bid == nullptr ? nullptr : find_best(market, 1, get_price(bid->order));
       if (ask == nullptr) break;
-      reenter_peg(bid->order.peg_offset ? *bid : *ask);
+      const bool is_bid_first = find_violated_term(bid->order) || (bid->order.peg_offset && !find_violated_term(ask->order));
+      resolve_crossed_order(is_bid_first ? *bid : *ask);
     }
   }
 }

@@ -1,4 +1,6 @@
 // Maker protection.
+#include <ranges>
+
 #include "reference/model.hpp"
 
 namespace tuvalo::reference {
@@ -7,8 +9,15 @@ using namespace protocol;
 
 namespace {
 
-bool is_window_open(const Protection& protection, uint64_t time_ms) {
-  return protection.window_start_ms && time_ms - *protection.window_start_ms < protection.setting.window_ms;
+// The sum of the groups that have a fill in the window that ends at `time_ms`.
+FillGroup sum_window(const Protection& protection, uint64_t time_ms) {
+  FillGroup sum;
+  for (const FillGroup& group : protection.fill_groups | std::views::reverse) {
+    if (time_ms - group.last_time_ms >= protection.setting.window_ms) break;
+    sum.size += group.size;
+    sum.count += group.count;
+  }
+  return sum;
 }
 
 }  // namespace
@@ -42,8 +51,7 @@ int64_t Model::cap_quote_fill(const OpenOrder& resting, int64_t size) const {
     return size;
   const Protection& protection = protections.at(resting.order.market);
   const int64_t max_size = protection.setting.max_size.value;
-  return max_size == 0 ? size
-                       : std::min(size, max_size - (is_window_open(protection, time_ms_) ? protection.filled_size : 0));
+  return max_size == 0 ? size : std::min(size, max_size - sum_window(protection, time_ms_).size);
 }
 
 // Returns whether the fill trips the owner's protection.
@@ -52,11 +60,14 @@ bool Model::count_quote_fill(const OpenOrder& resting, int64_t size) {
   if (!is_quote(resting.order) || !protections.contains(resting.order.market)) return false;
   Protection& protection = protections.at(resting.order.market);
   const SetMakerProtection setting = protection.setting;
-  if (!is_window_open(protection, time_ms_)) protection = {setting, time_ms_};
-  protection.filled_size += size;
-  ++protection.fill_count;
-  protection.is_tripped = protection.fill_count == setting.max_fill_count ||
-                          (setting.max_size.value > 0 && protection.filled_size >= setting.max_size.value);
+  std::vector<FillGroup>& groups = protection.fill_groups;
+  if (groups.empty() || 8 * (time_ms_ - groups.back().first_time_ms) >= setting.window_ms) groups.push_back({time_ms_});
+  groups.back() = {groups.back().first_time_ms, time_ms_, groups.back().size + size, groups.back().count + 1};
+  // No window reaches further back.
+  if (groups.size() > 16) groups.erase(groups.begin());
+  const FillGroup sum = sum_window(protection, time_ms_);
+  protection.is_tripped =
+      sum.count == setting.max_fill_count || (setting.max_size.value > 0 && sum.size >= setting.max_size.value);
   return protection.is_tripped;
 }
 
@@ -69,10 +80,10 @@ void Model::simulate_quote_fill(const OpenOrder& resting, int64_t size) {
 }
 
 void Model::cancel_quotes(AccountIndex account, MarketId market) {
-  const Protection& protection = traders_[account].protections.at(market);
+  const FillGroup sum = sum_window(traders_[account].protections.at(market), time_ms_);
   events.push_back(
-      {account, MakerProtectionEvent{market, ProtectionStatus::tripped, Size(protection.filled_size),
-                                     static_cast<uint16_t>(std::min<int64_t>(protection.fill_count, 65'535))}});
+      {account, MakerProtectionEvent{market, ProtectionStatus::tripped, Size(sum.size),
+                                     static_cast<uint16_t>(std::min<int64_t>(sum.count, 65'535))}});
   cancel_where(account, CancelReason::maker_protection,
                [&](const PlaceOrder& order) { return order.market == market && is_quote(order); });
 }

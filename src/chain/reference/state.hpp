@@ -92,11 +92,17 @@ struct TrailingStop {
   int64_t best_mark = 0;  // Since it started.
 };
 
+// Fills whose times are within an eighth of the window from the first.
+struct FillGroup {
+  uint64_t first_time_ms = 0;
+  uint64_t last_time_ms = 0;
+  int64_t size = 0;
+  int64_t count = 0;
+};
+
 struct Protection {
   protocol::SetMakerProtection setting;
-  std::optional<uint64_t> window_start_ms{};
-  int64_t filled_size = 0;
-  int64_t fill_count = 0;
+  std::vector<FillGroup> fill_groups{};
   bool is_tripped = false;
 };
 
@@ -151,6 +157,7 @@ struct Trader {
 // One account's orders that a bulk cancel has ended, and whose events are still to come.
 struct DeferredCancels {
   std::deque<protocol::OrderCancelledEvent> resting_orders;
+  std::map<ClientOrderId, uint64_t> expiry_times_ms;  // Of `resting_orders`. They keep their turn to expire.
   std::map<ClientOrderId, std::pair<OpenOrder, CancelReason>> triggers;  // They keep their turn to fire.
 };
 
