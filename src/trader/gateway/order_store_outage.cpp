@@ -10,8 +10,8 @@ using namespace protocol;
 OrderStatus deduce_status(const Order& order, const HistoryRecovered::OrderFills& fills) {
   if (fills.is_complete) return OrderStatus::filled;
   if (order.can_rest() || order.awaits_trigger()) return OrderStatus::unknown;
-  if (order.closes_position ? fills.has_closed_position : order.filled_size == order.terms.size)
-    return OrderStatus::filled;
+  const bool has_filled_its_size = !order.is_size_unknown && order.filled_size == order.terms.size;
+  if (order.closes_position ? fills.has_closed_position : has_filled_its_size) return OrderStatus::filled;
   // A fired order that closes a position keeps its remainder, so it may have been cancelled.
   const bool may_have_stayed = order.is_triggered && (order.terms.reduce_only || order.terms.type == OrderType::market);
   return may_have_stayed ? OrderStatus::unknown : OrderStatus::expired;
