@@ -186,7 +186,7 @@ TEST(FaultTest, RandomFaultsUnderCascadeLoadBreakNoPromise) {
     load = join_arguments(
         load, {"--profile=cascade", "--seed=" + seed, "--rate=" + read_setting("RATE", "2000"), "--duration=" + seconds,
                "--cancel-all-rate=5", "--dead-man-rate=2", "--deposit-rate=2", "--withdrawal-rate=5",
-               "--drain-timeout=120", "--signing-threads=2", fmt::format("--shard-count={}", shard_count),
+               "--extended-order-percent=10", "--drain-timeout=120", "--signing-threads=2", fmt::format("--shard-count={}", shard_count),
                fmt::format("--shard-index={}", shard), "--start-time-ms=" + start_time_ms});
     loads.push_back(std::make_unique<Process>(load));
   }

@@ -142,6 +142,10 @@ void FillChecker::count_events(std::span<const UpdateRecord* const> updates) {
   for (const UpdateRecord* record : updates) {
     for (const TradingEvent& event : record->update.events) {
       fired_trigger_count_ += std::holds_alternative<protocol::OrderTriggeredEvent>(event);
+      if (const auto* accepted = std::get_if<protocol::OrderAcceptedEvent>(&event))
+        extended_order_count_ += accepted->order.has_extension();
+      if (const auto* protection = std::get_if<protocol::MakerProtectionEvent>(&event))
+        protection_trip_count_ += protection->status == protocol::ProtectionStatus::tripped;
       withdrawal_count_ += std::holds_alternative<protocol::WithdrawalEvent>(event);
       if (const auto* transfer = std::get_if<protocol::TransferEvent>(&event))
         transfer_count_ += transfer->amount.value < 0;
@@ -200,6 +204,8 @@ void FillChecker::finish(bool is_strict) {
   findings_.add_count("updates_recomputed", update_count_);
   findings_.add_count("funding_rates_recomputed", funding_rate_count_);
   findings_.add_count("triggers_fired", fired_trigger_count_);
+  findings_.add_count("extended_orders", extended_order_count_);
+  findings_.add_count("protection_trips", protection_trip_count_);
   findings_.add_count("withdrawals", withdrawal_count_);
   findings_.add_count("transfers", transfer_count_);
   findings_.add_count("rebates", rebate_count_);

@@ -60,6 +60,8 @@ class FillChecker {
   uint64_t skipped_update_count_ = 0;
   uint64_t funding_rate_count_ = 0;
   uint64_t fired_trigger_count_ = 0;
+  uint64_t extended_order_count_ = 0;
+  uint64_t protection_trip_count_ = 0;
   uint64_t withdrawal_count_ = 0;
   uint64_t transfer_count_ = 0;
   uint64_t rebate_count_ = 0;

@@ -41,6 +41,8 @@ void add_workload_options(Command& command, load::Options& options) {
   command.add_option("--dead-man-rate", options.extra_rates.dead_man_switches, "Dead-man switches set per second");
   command.add_option("--deposit-rate", options.extra_rates.deposits, "Deposits per second");
   command.add_option("--withdrawal-rate", options.extra_rates.withdrawals, "Withdrawals per second");
+  command.add_option("--extended-order-percent", options.extended_order_percent,
+                     "The share of orders that become pegged, expiring, attached or trailing, or set maker protection");
   command.add_option("--connections", options.connection_count,
                      "SDK clients of this shard; by default all shards together have at least 64");
   command.add_option("--max-client-rate", options.max_client_rate,

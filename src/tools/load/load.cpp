@@ -56,7 +56,7 @@ size_t choose_signing_thread_count(const Options& options) {
 bool signs_on_pool(const Options& options) { return options.signing_thread_count > 0 || options.max_bundle_size == 1; }
 
 protocol::AccountOperation make_operation(const devnet::Devnet& devnet, const trace::TraceEvent& event,
-                                          protocol::ClientOrderId offset) {
+                                          protocol::ClientOrderId offset, uint64_t start_time_ms) {
   if (const auto* transfer = std::get_if<trace::Transfer>(&event.payload))
     return protocol::Transfer{transfer->amount, devnet.derive_trader_keys(transfer->recipient).get_account_id()};
   if (const auto* withdrawal = std::get_if<trace::Withdrawal>(&event.payload)) {
@@ -69,6 +69,8 @@ protocol::AccountOperation make_operation(const devnet::Devnet& devnet, const tr
     if constexpr (requires { alternative.client_order_id; }) alternative.client_order_id += offset;
   };
   std::visit(add_offset, action);
+  if (auto* order = std::get_if<protocol::PlaceOrder>(&action); order != nullptr && order->expiry_time_ms != 0)
+    order->expiry_time_ms += start_time_ms;
   return action;
 }
 
@@ -265,6 +267,7 @@ class LoadRun {
     };
     // Generated ids count from 1, and must differ from those of earlier runs on this chain.
     const protocol::ClientOrderId id_offset = options_.trace_path ? 0 : monitor_.get_height().value << 32;
+    const uint64_t start_time_ms = clock_.get_wall_time_ms() + (start_time_ - clock_.get_now()) / 1ms;
     Duration chunk_end_time{};
     for (trace::TraceEvent event; TUVALO_TRY(workload_.read_event(event));) {
       const Duration time(event.time_us);
@@ -280,7 +283,7 @@ class LoadRun {
         continue;
       }
       const Trader& trader = clients_.get_trader(event.trader, find_order_id(event));
-      chunks[trader.sender_index].push_back({&trader, time, make_operation(devnet_, event, id_offset)});
+      chunks[trader.sender_index].push_back({&trader, time, make_operation(devnet_, event, id_offset, start_time_ms)});
       if (chunks[trader.sender_index].size() < max_chunk_size) continue;
       flush_chunk(trader.sender_index);
       if (!wait_for_turn(time)) break;

@@ -34,6 +34,7 @@ struct Options {
   uint32_t top_market_percent = 0;
   bool has_even_flow = false;
   trace::ExtraRates extra_rates{};
+  uint32_t extended_order_percent = 0;  // See order_extender.hpp. It needs a generated workload.
 
   // A shard sends the actions of traders with `trader % shard_count == shard_index`. Shard 0 also feeds prices.
   uint32_t shard_index = 0;

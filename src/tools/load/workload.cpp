@@ -19,6 +19,10 @@ Result<Workload> Workload::open(const Options& options, const trace::TraceHeader
   if (options.shard_index >= options.shard_count) {
     return make_error("the shard index {} is not below the shard count {}", options.shard_index, options.shard_count);
   }
+  if (options.extended_order_percent > 100)
+    return make_error("the share of extended orders is {}%, expected at most 100", options.extended_order_percent);
+  if (options.extended_order_percent > 0 && options.trace_path)
+    return make_error("--extended-order-percent needs a generated workload, so it excludes --trace");
   Workload workload;
   workload.shard_index_ = options.shard_index;
   workload.shard_count_ = options.shard_count;
@@ -75,6 +79,7 @@ Result<> Workload::open_generator(const Options& options, const trace::TraceHead
                                         .shard_count = shard_count_,
                                         .extra_rates = options.extra_rates};
   source_ = TUVALO_TRY(trace::make_workload(workload));
+  extender_ = OrderExtender(source_->get_header(), options.extended_order_percent);
   TUVALO_TRY(sample_action_counts(workload));
   for (const trace::RateStep& step : options.rate_schedule) {
     peak_rate_ = std::max(peak_rate_, step.actions_per_second / shard_count_);
@@ -96,6 +101,7 @@ Result<> Workload::sample_action_counts(const trace::WorkloadOptions& options) {
 
 Result<bool> Workload::read_shard_event(trace::TraceEvent& event) {
   while (TUVALO_TRY(source_->read_event(event))) {
+    extender_.extend_event(event);
     // A price has trader 0, so shard 0 feeds it.
     if (event.trader % shard_count_ == shard_index_) return true;
   }

@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "load/options.hpp"
+#include "load/order_extender.hpp"
 
 namespace tuvalo::load {
 
@@ -42,6 +43,7 @@ class Workload {
   uint32_t shard_index_ = 0;
   uint32_t shard_count_ = 1;
   std::unique_ptr<trace::TraceSource> source_;
+  OrderExtender extender_;
   std::vector<uint64_t> action_counts_;
   uint64_t peak_rate_ = 0;
   Duration duration_{};
