@@ -183,11 +183,12 @@ TEST(FaultTest, RandomFaultsUnderCascadeLoadBreakNoPromise) {
     const Path history = cluster.get_path(fmt::format("{}.history", shard));
     audit = join_arguments(audit, {"--history", history});
     Arguments load{"tuvalo", "load", "--devnet", cluster.get_devnet().directory, "--history", history};
-    load = join_arguments(
-        load, {"--profile=cascade", "--seed=" + seed, "--rate=" + read_setting("RATE", "2000"), "--duration=" + seconds,
-               "--cancel-all-rate=5", "--dead-man-rate=2", "--deposit-rate=2", "--withdrawal-rate=5",
-               "--extended-order-percent=10", "--drain-timeout=120", "--signing-threads=2", fmt::format("--shard-count={}", shard_count),
-               fmt::format("--shard-index={}", shard), "--start-time-ms=" + start_time_ms});
+    load =
+        join_arguments(load, {"--profile=cascade", "--seed=" + seed, "--rate=" + read_setting("RATE", "2000"),
+                              "--duration=" + seconds, "--cancel-all-rate=5", "--dead-man-rate=2", "--deposit-rate=2",
+                              "--withdrawal-rate=5", "--extended-order-percent=10", "--drain-timeout=120",
+                              "--signing-threads=2", fmt::format("--shard-count={}", shard_count),
+                              fmt::format("--shard-index={}", shard), "--start-time-ms=" + start_time_ms});
     loads.push_back(std::make_unique<Process>(load));
   }
   for (const auto& load : loads) load->wait_for_output("started\n");

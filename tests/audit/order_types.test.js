@@ -13,7 +13,6 @@ test("the audit recomputes a cascade with extended orders in atomic bundles", as
   const flow = ["--profile=cascade", "--rate=1500", "--duration=8", "--cancel-all-rate=5", "--dead-man-rate=2"];
   await runTuvalo("load", ...files, ...flow, "--extended-order-percent=40", "--atomic-bundles", "--drain-timeout=120");
   const report = await runTuvalo("check", "--strict", ...files);
-  context.diagnostic(report);
   assert.match(report, /check passed/);
   for (const name of ["extended_orders", "protection_trips", "triggers_fired"])
     assert.match(report, new RegExp(`${name}\\W+[1-9]`));

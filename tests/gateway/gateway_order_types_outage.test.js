@@ -26,7 +26,8 @@ async function setPrice(price) {
   });
 }
 
-const trade = (side, size, price) => runTerminal(`order place ${side} ${size} BTCUSDC --price ${price} --time-in-force ioc`);
+const trade = (side, size, price) =>
+  runTerminal(`order place ${side} ${size} BTCUSDC --price ${price} --time-in-force ioc`);
 
 /** Returns the entry's take-profit and stop-loss, once the gateway has caught up with the chain. */
 async function listAttachments(gateway, entry) {
@@ -92,7 +93,8 @@ for (const [traderIndex, missesUpdates] of [false, true].entries()) {
         const reply = await gateway.call("GET", "/fapi/v1/order", { origClientOrderId });
         return reply.status ? reply : reply.data;
       });
-    const getExpected = (status, origQty) => (missesUpdates ? { status: "UNKNOWN", origQty: null } : { status, origQty });
+    const getExpected = (status, origQty) =>
+      missesUpdates ? { status: "UNKNOWN", origQty: null } : { status, origQty };
     assertFields(await getFinalOrder("entry"), { ...getExpected("CANCELED", "0.010"), executedQty: "0.007" });
     const [fired, linked] = await Promise.all([takeProfit, stopLoss].map((each) => getFinalOrder(each.clientAlgoId)));
     assertFields(fired, { ...getExpected("CANCELED", "0.007"), executedQty: "0.004" });

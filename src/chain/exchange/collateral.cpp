@@ -38,8 +38,9 @@ void cancel_orders_above(State& state, AccountIndex index, int64_t limit) {
   if (account.resting_order_count > limit) cancel({.scope = protocol::CancelScope::resting, .spares_protective = true});
   if (account.trigger_count - account.protective_count > limit) {
     // An entry must not outlive its attachments.
-    cancel({.scope = has_unfilled_attachments(state, index) ? protocol::CancelScope::all : protocol::CancelScope::triggers,
-            .spares_protective = true});
+    cancel(
+        {.scope = has_unfilled_attachments(state, index) ? protocol::CancelScope::all : protocol::CancelScope::triggers,
+         .spares_protective = true});
   }
   if (account.trigger_count > limit && is_trigger_table_crowded(state)) cancel({});
 }

@@ -124,8 +124,9 @@ void encode_deferred_work(Encoder& encoder, const State& state, const auto& flus
     for (const CancelledList& list : lists) {
       encoder.write(true, account, state.books[list.orders.first].market, list.reason, list.orders.count);
       state.books.visit_list(list.orders, [&](OrderIndex /*index*/, const Order& order) {
-        encoder.write(order.client_order_id, order.size,
-                      order.has_terms ? state.order_terms.at({order.account, order.client_order_id}).expiry_time_ms : 0);
+        encoder.write(
+            order.client_order_id, order.size,
+            order.has_terms ? state.order_terms.at({order.account, order.client_order_id}).expiry_time_ms : 0);
       });
     }
   }

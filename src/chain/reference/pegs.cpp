@@ -51,7 +51,8 @@ void Model::match_crossed_pegs() {
       const OpenOrder* bid = find_best(market, -1, -INT64_MAX);
       const OpenOrder* ask = bid == nullptr ? nullptr : find_best(market, 1, get_price(bid->order));
       if (ask == nullptr) break;
-      const bool is_bid_first = find_violated_term(bid->order) || (bid->order.peg_offset && !find_violated_term(ask->order));
+      const bool is_bid_first =
+          find_violated_term(bid->order) || (bid->order.peg_offset && !find_violated_term(ask->order));
       resolve_crossed_order(is_bid_first ? *bid : *ask);
     }
   }

@@ -81,9 +81,8 @@ void Model::simulate_quote_fill(const OpenOrder& resting, int64_t size) {
 
 void Model::cancel_quotes(AccountIndex account, MarketId market) {
   const FillGroup sum = sum_window(traders_[account].protections.at(market), time_ms_);
-  events.push_back(
-      {account, MakerProtectionEvent{market, ProtectionStatus::tripped, Size(sum.size),
-                                     static_cast<uint16_t>(std::min<int64_t>(sum.count, 65'535))}});
+  events.push_back({account, MakerProtectionEvent{market, ProtectionStatus::tripped, Size(sum.size),
+                                                  static_cast<uint16_t>(std::min<int64_t>(sum.count, 65'535))}});
   cancel_where(account, CancelReason::maker_protection,
                [&](const PlaceOrder& order) { return order.market == market && is_quote(order); });
 }

@@ -204,8 +204,9 @@ void FillChecker::finish(bool is_strict) {
   findings_.add_count("updates_recomputed", update_count_);
   findings_.add_count("funding_rates_recomputed", funding_rate_count_);
   findings_.add_count("triggers_fired", fired_trigger_count_);
-  findings_.add_count("extended_orders", extended_order_count_);
-  findings_.add_count("protection_trips", protection_trip_count_);
+  // Most workloads send neither.
+  if (extended_order_count_ > 0) findings_.add_count("extended_orders", extended_order_count_);
+  if (protection_trip_count_ > 0) findings_.add_count("protection_trips", protection_trip_count_);
   findings_.add_count("withdrawals", withdrawal_count_);
   findings_.add_count("transfers", transfer_count_);
   findings_.add_count("rebates", rebate_count_);

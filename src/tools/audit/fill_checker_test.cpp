@@ -196,7 +196,8 @@ TEST(AuditTest, TradingRulesAgreeWithExchangeOnProtectedPeggedAndLinkedOrders) {
     checker.finish(true);
   }
   EXPECT_THAT(findings.get_messages(), testing::IsEmpty());
-  EXPECT_GT(findings.get_count("triggers_fired"), 100);
+  for (const char* name : {"triggers_fired", "extended_orders", "protection_trips"})
+    EXPECT_GT(findings.get_count(name), 100) << name;
 }
 
 TEST(AuditTest, TradingRulesAgreeWithExchangeOnAtomicBundles) {

@@ -16,7 +16,8 @@ TradingAction extend_order(PlaceOrder order, int64_t oracle_price, uint64_t time
                         (order.time_in_force == TimeInForce::gtc || order.time_in_force == TimeInForce::post_only);
   if (random() % 10 == 0) return SetMakerProtection{order.market, 1'000, Size(2 * order.size.value), 3};
   if (can_rest && random() % 2 == 0) {
-    order.peg_offset = static_cast<int32_t>(std::clamp<int64_t>(order.price.value - oracle_price, INT32_MIN, INT32_MAX));
+    order.peg_offset =
+        static_cast<int32_t>(std::clamp<int64_t>(order.price.value - oracle_price, INT32_MIN, INT32_MAX));
     order.price += Price(draw_distance());
   }
   if (can_rest && random() % 2 == 0) order.expiry_time_ms = time_ms + 100 + random() % 3'000;

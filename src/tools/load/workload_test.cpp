@@ -53,8 +53,9 @@ TEST_F(TraceWorkload, FailsBeforeTheRunOnBadInput) {
   EXPECT_THAT(Workload::open({.shard_index = 1}, chain_header).error().message, HasSubstr("shard index 1"));
   EXPECT_THAT(Workload::open({.duration = 0s}, chain_header).error().message, HasSubstr("duration"));
   EXPECT_THAT(Workload::open({.extended_order_percent = 101}, chain_header).error().message, HasSubstr("101%"));
-  EXPECT_THAT(Workload::open({.trace_path = options.trace_path, .extended_order_percent = 1}, chain_header).error().message,
-              HasSubstr("excludes --trace"));
+  EXPECT_THAT(
+      Workload::open({.trace_path = options.trace_path, .extended_order_percent = 1}, chain_header).error().message,
+      HasSubstr("excludes --trace"));
   std::ofstream(*options.trace_path, std::ios::app) << "{\"time_us\":10}\n";
   EXPECT_THAT(Workload::open(options, chain_header).error().message, HasSubstr("line 6"));
 }
