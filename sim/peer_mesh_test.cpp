@@ -41,7 +41,9 @@ class PeerMeshTest : public testing::Test {
           loop.get_network().listen(options, std::bind_front(&PeerMeshTest::accept, this, std::ref(mesh))).value());
     }
     for (transport::PeerMesh& mesh : meshes) mesh.set_peers(validators);
-    scheduler.run_for(3s);
+    scheduler.run_for(100ms);
+    is_connected_before_redial = is_fully_connected();
+    scheduler.run_for(2900ms);
     fabric.edit_conditions(0).filter = [this](HostId, uint16_t, net::SharedFrame frame) {
       (frame->empty() ? keepalive_times : send_times).push_back(scheduler.get_now());
       return frame;
@@ -87,6 +89,7 @@ class PeerMeshTest : public testing::Test {
   std::vector<std::unique_ptr<net::Listener>> listeners;
   std::vector<protocol::ValidatorInfo> validators;
   size_t received_count = 0;
+  bool is_connected_before_redial = false;
   std::vector<Instant> send_times;
   std::vector<Instant> keepalive_times;
 };
@@ -97,6 +100,16 @@ TEST_F(PeerMeshTest, SmallBacklogsLeaveTogetherAfterTheDeferralInterval) {
   EXPECT_TRUE(send_times.empty());
   scheduler.run_for(2 * tolerance);
   EXPECT_EQ(send_times.size(), host_count - 1);
+}
+
+TEST_F(PeerMeshTest, PeersThatDialEachOtherAtOnceKeepOneConnection) { EXPECT_TRUE(is_connected_before_redial); }
+
+// Every host holds a second key.
+TEST_F(PeerMeshTest, OneEndOfEachLostConnectionRedialsAtOnce) {
+  start_epoch({});
+  scheduler.run_for(100ms);
+  start_epoch(validators);
+  EXPECT_TRUE(scheduler.run_until([&] { return is_fully_connected(); }, 500ms));
 }
 
 TEST_F(PeerMeshTest, ARetiredKeyLosesItsConnectionAndGetsNoOther) {

@@ -73,9 +73,12 @@ void PeerMesh::accept(protocol::ValidatorIndex index, const protocol::PublicKey&
 void PeerMesh::set_peers(const std::vector<protocol::ValidatorInfo>& validators, size_t shard, size_t shard_count) {
   const auto keys = std::views::transform(validators, &protocol::ValidatorInfo::consensus_key);
   validator_keys_ = std::make_shared<const std::set<protocol::PublicKey>>(keys.begin(), keys.end());
+  const auto is_own = [this](const protocol::PublicKey& key) { return options_.issuer->has_key(key); };
+  const auto own_key = std::ranges::find_if(keys, is_own);
+  own_key_ = own_key != keys.end() ? *own_key : options_.issuer->get_newest_key();
   for (auto& [index, peer] : peers_) peer.is_member = false;
   for (const protocol::ValidatorInfo& validator : validators) {
-    if (validator.index % shard_count != shard || options_.issuer->has_key(validator.consensus_key)) continue;
+    if (validator.index % shard_count != shard || is_own(validator.consensus_key)) continue;
     const auto [entry, is_new] = peers_.try_emplace(validator.index);
     Peer& peer = entry->second;
     peer.index = validator.index;
@@ -201,9 +204,12 @@ void PeerMesh::on_frame(Peer& peer, const net::Connection* connection, ByteView 
   received_byte_count_.fetch_add(frame.size(), std::memory_order_relaxed);
   if (peer.candidate.get() == connection) {
     net::ConnectionPtr candidate = std::move(peer.candidate);
-    // When both ends have just dialled, both keep the connection that the lower newest key made.
+    // When both ends have just dialled, both keep the connection that the lower newest key made. The greeting on the
+    // other may arrive after this one's reply.
+    const bool has_just_dialled =
+        peer.is_unconfirmed || clock_.get_now() < peer.dial_time + peer.dial_duration + second_dialler_delay / 2;
     const protocol::PublicKey peer_key = net::read_endorsement(*candidate->get_peer_certificate())->signers.front().key;
-    if (peer.connection && peer.is_unconfirmed && options_.issuer->get_newest_key() < peer_key) return;
+    if (peer.connection && has_just_dialled && options_.issuer->get_newest_key() < peer_key) return;
     if (peer.connection && !peer.is_unconfirmed &&
         !is_same_location(read_process_greeting(frame).process_id, peer.process_id)) {
       log_refusal(peer, "a second process has its consensus key; the first stays connected");
@@ -327,7 +333,7 @@ void PeerMesh::maintain(Instant now, Peer& peer) {
   const Duration timeout = options_.silence_timeout * (peer.is_unconfirmed ? 4 : 1) + peer.dial_duration;
   if (peer.connection && peer.silence > timeout) set_connection(peer, nullptr);
   if (!peer.connection) {
-    const bool is_dialler = options_.issuer->get_newest_key() < peer.key || peer.silence > second_dialler_delay;
+    const bool is_dialler = own_key_ < peer.key || peer.silence > second_dialler_delay;
     if (is_dialler && ++peer.skipped_dial_count >= open_dial_count_ / backoff_dial_count) dial(peer);
   } else if (now - peer.packet_time >= options_.silence_timeout / keepalives_per_silence_timeout) {
     peer.connection->send(ByteView());

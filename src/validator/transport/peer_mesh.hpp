@@ -150,6 +150,7 @@ class PeerMesh {
   // Entries are never erased, because handlers refer to them.
   std::map<protocol::ValidatorIndex, Peer> peers_;
   std::shared_ptr<const std::set<protocol::PublicKey>> validator_keys_;  // of every shard
+  protocol::PublicKey own_key_{};  // by which the peers know this node, even while it holds a newer one
   net::CoalescedTask flush_check_;
   Instant timer_deadline_ = Instant::max();
   std::atomic<size_t> connected_count_ = 0;
