@@ -72,7 +72,7 @@ Process::Thread& Process::create_thread(const Duration& max_latency) {
 
 net::Loop& Process::create_loop(std::string_view name, net::Priority priority) {
   if (name == "safety" || name == "log" || name == "archive") return create_thread(conditions_.disk_latency);
-  return create_thread(priority == net::Priority::latency_critical ? wake_up_latency : conditions_.compute_latency);
+  return create_thread(priority <= net::Priority::block_critical ? wake_up_latency : conditions_.compute_latency);
 }
 
 WorkerPool& Process::create_pool(std::string_view /*name*/, size_t /*thread_count*/, net::Priority /*priority*/) {

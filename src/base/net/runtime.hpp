@@ -10,8 +10,10 @@
 namespace tuvalo::net {
 
 enum class Priority : uint8_t {
-  // Short tasks that someone waits for: consensus, ingress, the network.
+  // Short tasks that a trader waits for: promises, and clients' connections.
   latency_critical,
+  // Short tasks that a block waits for: consensus, the peers' connections, syncs.
+  block_critical,
   // Long tasks that must keep up but should not preempt the above: execution, storage.
   normal,
   // Runs only on processor time that the others leave: verification, snapshots.

@@ -24,6 +24,7 @@ struct SchedulerAttributes {
 // None of these settings needs a privilege. They affect only latency, so a sandbox that refuses them is no error.
 void set_priority(Priority priority) {
   constexpr uint64_t shortest_time_slice_ns = 100'000;
+  constexpr int block_critical_nice_increment = 2;
   constexpr int normal_nice_increment = 5;
   constexpr int max_nice = 19;
   SchedulerAttributes attributes{.nice = getpriority(PRIO_PROCESS, 0)};
@@ -31,6 +32,10 @@ void set_priority(Priority priority) {
     case Priority::latency_critical:
       // Since Linux 6.12 a waking thread preempts one with a longer time slice. Older kernels ignore the field.
       attributes.time_slice_ns = shortest_time_slice_ns;
+      break;
+    case Priority::block_critical:
+      attributes.time_slice_ns = shortest_time_slice_ns;
+      attributes.nice += block_critical_nice_increment;
       break;
     case Priority::normal:
       attributes.nice += normal_nice_increment;

@@ -26,7 +26,7 @@ struct ThreadCounts {
   size_t compute = 1;  // decrypts and settles, together with the execution thread
   size_t peer = 2;     // share the connections to other validators (journal/decisions/peer-threads.md)
   size_t ingress = 3;  // share the connections to traders (journal/decisions/direct-promises.md)
-  // False puts the peer network, the ingress and the dispatch of checks on the consensus thread, which saves wake-ups
+  // False puts the peer network and the dispatch of checks on the consensus thread, which saves wake-ups
   // where cores are scarce.
   bool has_network_threads = true;
 };

@@ -57,7 +57,7 @@ class ValidatorCore final : public Validator, private ledger::Host {
   Result<> load_identities();
   Result<ledger::RecoveredLedger> open_ledger();
   Result<> create_services(const ledger::RecoveredLedger& recovered);
-  std::vector<net::Loop*> create_network_loops(std::string_view name, size_t thread_count);
+  std::vector<net::Loop*> create_loops(std::string_view name, size_t thread_count, net::Priority priority);
   void export_metrics();
 
   void send_message(protocol::ValidatorIndex peer, catch_up::Message message) override;

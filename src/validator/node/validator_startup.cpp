@@ -21,15 +21,14 @@ ValidatorCore::ValidatorCore(ValidatorConfig config, ValidatorEnvironment enviro
     : config_(std::move(config)),
       environment_(std::move(environment)),
       clock_(environment_.runtime.get_clock()),
-      core_(environment_.runtime.create_loop("core", Priority::latency_critical)),
+      core_(environment_.runtime.create_loop("core", Priority::block_critical)),
       execution_(environment_.runtime.create_loop("execution", Priority::normal)),
       compute_(environment_.runtime.create_pool("compute", config_.threads.compute, Priority::normal)),
       status_time_(clock_.get_now()) {}
 
-std::vector<net::Loop*> ValidatorCore::create_network_loops(std::string_view name, size_t thread_count) {
-  if (!config_.threads.has_network_threads) return {&core_};
+std::vector<net::Loop*> ValidatorCore::create_loops(std::string_view name, size_t thread_count, Priority priority) {
   std::vector<net::Loop*> loops(thread_count);
-  for (net::Loop*& loop : loops) loop = &environment_.runtime.create_loop(name, Priority::latency_critical);
+  for (net::Loop*& loop : loops) loop = &environment_.runtime.create_loop(name, priority);
   return loops;
 }
 
@@ -60,7 +59,7 @@ Result<ledger::RecoveredLedger> ValidatorCore::open_ledger() {
                                 execution_,
                                 runtime.create_loop("replica", Priority::normal),
                                 runtime.create_loop("snapshot", Priority::normal),
-                                runtime.create_loop("log", Priority::latency_critical),
+                                runtime.create_loop("log", Priority::block_critical),
                                 runtime.create_loop("archive", Priority::normal),
                                 compute_};
   archive_ = &runners.archive;
@@ -71,7 +70,7 @@ Result<ledger::RecoveredLedger> ValidatorCore::open_ledger() {
 }
 
 void ValidatorCore::create_order_services(const ledger::RecoveredLedger& recovered) {
-  ingress_loop_.emplace(create_network_loops("ingress", config_.threads.ingress));
+  ingress_loop_.emplace(create_loops("ingress", config_.threads.ingress, Priority::latency_critical));
   ingress_.emplace(*context_, *ingress_loop_,
                    IngressService::Handlers{
                        [this](ingress::BatchToken token, protocol::BatchBody body, const protocol::BodyDigest& digest) {
@@ -112,8 +111,9 @@ void ValidatorCore::create_transports() {
     guard->on_refusal(clock_.get_now(), peer, *committee_, consensus_->get_consensus().is_voting())
         .map_error(environment_.on_fatal_error);
   };
+  const std::vector<net::Loop*> peer_loops = config_.threads.has_network_threads ? create_loops("peer", config_.threads.peer, Priority::block_critical) : std::vector{&core_};
   live_transport_.emplace(
-      core_, create_network_loops("peer", config_.threads.peer), clock_,
+      core_, peer_loops, clock_,
       transport::MeshOptions{
           .listen_address = config_.listen.peer,
           .issuer = issuer_,
@@ -146,7 +146,7 @@ Result<> ValidatorCore::create_services(const ledger::RecoveredLedger& recovered
                    verifier_client_identity_, core_, compute_, *live_transport_, peers_, *ledger_, metrics_,
                    environment_.on_fatal_error);
   create_order_services(recovered);
-  TaskRunner& safety = runtime.create_loop("safety", Priority::latency_critical);
+  TaskRunner& safety = runtime.create_loop("safety", Priority::block_critical);
   consensus_.emplace(*context_, safety, *lanes_, *leader_,
                      ConsensusService::Handlers{[this](const consensus::RequirePayload& request) {
                                                   timeline_.on_proposal(request.block->height);

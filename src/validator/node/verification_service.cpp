@@ -25,7 +25,7 @@ VerificationService::VerificationService(ValidatorContext& context, const protoc
       scheduler_(context.config.verification, find_identity(*committee, context.config.consensus_keys).index,
                  committee),
       loop_(context.config.threads.has_network_threads
-                ? context.runtime.create_loop("dispatch", net::Priority::latency_critical)
+                ? context.runtime.create_loop("dispatch", net::Priority::block_critical)
                 : context.core),
       dispatcher_(
           loop_,
