@@ -40,8 +40,9 @@ class PeerMeshTest : public testing::Test {
       listeners.push_back(
           loop.get_network().listen(options, std::bind_front(&PeerMeshTest::accept, this, std::ref(mesh))).value());
     }
+    scheduler.run_for(10ms);
     for (transport::PeerMesh& mesh : meshes) mesh.set_peers(validators);
-    scheduler.run_for(100ms);
+    scheduler.run_for(90ms);
     is_connected_before_redial = is_fully_connected();
     scheduler.run_for(2900ms);
     fabric.edit_conditions(0).filter = [this](HostId, uint16_t, net::SharedFrame frame) {
