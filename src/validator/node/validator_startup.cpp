@@ -111,7 +111,9 @@ void ValidatorCore::create_transports() {
     guard->on_refusal(clock_.get_now(), peer, *committee_, consensus_->get_consensus().is_voting())
         .map_error(environment_.on_fatal_error);
   };
-  const std::vector<net::Loop*> peer_loops = config_.threads.has_network_threads ? create_loops("peer", config_.threads.peer, Priority::block_critical) : std::vector{&core_};
+  const std::vector<net::Loop*> peer_loops = config_.threads.has_network_threads
+                                                 ? create_loops("peer", config_.threads.peer, Priority::block_critical)
+                                                 : std::vector{&core_};
   live_transport_.emplace(
       core_, peer_loops, clock_,
       transport::MeshOptions{
