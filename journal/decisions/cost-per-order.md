@@ -59,7 +59,7 @@ The ingress, the core and the peer threads took 8.5 more, since each of two vali
 | [Two states](two-states.md) | 0.85 | yes |
 | [Huge pages for both](huge-pages.md) | 0.2 | yes |
 | Prefetch a placement's book, directory, page and level in stages, and by the count of pages instead of orders | 0.08: the replica's apply of 7,500 orders 3.30 to 3.05 ms, and 4.60 to 4.23 with single orders | yes |
-| [Batched hashing](batched-hashing.md) | See the next table | yes |
+| [Batched hashing](batched-hashing.md) | 2.2 to 3.3 times faster per hash with AVX-512. Not isolated in a validator | yes |
 | Encode each update once, for its hash, the archive and the trader | 0.06 in the archive, and about as much in the ingress | yes |
 | Strip and restore padding with `memcpy`. GCC 12 copied a `std::span` byte by byte | 0.085 in the peer threads | yes |
 | Hold checks up to 5 ms to fill a task, unless a block waits for them | None with two validators, whose batches fill the lanes. By count, a batch of four signatures, as with 21 validators, costs twice as much alone. Not measured | yes |
@@ -67,3 +67,30 @@ The ingress, the core and the peer threads took 8.5 more, since each of two vali
 | Gather 512 KiB for a write of the log instead of 128 | The log thread took 0.61 against 0.65, within the noise, and a vote would wait for more bytes | no |
 | `O_DIRECT` for the log | About 0.3, at the costs in [batch-log.md](batch-log.md) | not built |
 | `-O3` without frame pointers in the exchange | 1-6% of the corpus's replay, within the noise | no |
+
+### On one idle machine
+
+`tuvalo bench --validators 4 --traders 40000 --even-flow --proof-profile none --duration 8` on a 32-vCPU AMD EPYC virtual machine, three alternating runs each. `aa956098` also has other changes:
+pegs, listed pages in heartbeats, fewer batches and the new flow control. So no gain here belongs to one change. The times are one validator's threads from the second to the sixth second, in µs per finalized order. Every check passed.
+
+| | `36601c9f` at 150,000/s | `aa956098` | `36601c9f` at 400,000/s | `aa956098` |
+|---|---|---|---|---|
+| Finalized per second | All | All | 141,000-198,000 | 213,000-240,000 |
+| Refused; dropped | 0 | 0 | 47-58%; 0.9-3.1% | 38-44%; 0-0.6% |
+| `speculation`, `execution`, `replica` | 2.7-2.9 | 1.6-1.7 | 4.0-4.2 | 2.3-2.4 |
+| `compute` | 1.8-1.9 | 2.7-2.8 | 2.6-4.5 | 2.2-3.1 |
+| `verification` | 5.4-5.7 | 5.2-5.5 | 6.1-7.6 | 5.6-6.8 |
+| `dispatch`, `log`, `archive` | 2.2-2.3 | 2.1 | 2.0-2.2 | 1.5-1.8 |
+| `ingress` | 6.6-7.4 | 7.2-7.7 | 4.1-5.3 | 4.7-5.7 |
+| `peer`, `core` | 3.6-3.8 | 3.4-3.5 | 2.0-2.9 | 1.9-2.4 |
+| The whole validator | 23.4-24.1 | 22.8-23.8 | 22.2-26.9 | 18.9-23.3 |
+| The load generator's clients | 46-49 | 46-47 | 45-64 | 35-42 |
+
+**Both targets are missed: 8 µs per order, and 400,000 orders/s.** At 150,000 the total did not fall beyond its range.
+
+- **The profile above was of the wrong machine.** Verification costs four times as much here. That fits a processor without AVX-512, on which batched hashing does nothing either. The run did not record the processor's flags.
+- **`compute` rose by 0.9.** It now opens and settles the blocks that `speculation` did, which was about 0.4. The rest may be the heartbeats' pages and the larger `PlaceOrder`, and was not profiled.
+- **The generator is the largest term.** Its 64 clients take twice as much as a validator, against 11 µs with 8 clients and 1 ms between packets. At 400,000 only 3 to 4 vCPUs were idle.
+  Even at 8 µs in each validator, that rate would take 27 of the 32 vCPUs before the observer.
+
+The next steps, by size: the clients' cost per packet, the ingress, and rare keys' signatures without IFMA, where a randomized batch check would share the doublings.
