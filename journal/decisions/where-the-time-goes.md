@@ -229,3 +229,5 @@ One machine cannot show what a packet costs on a tunnelled link, nor how hosts t
 3. Do threads that poll for 300 µs before they sleep, or a lower priority for execution and verification, shorten a promise?
 
 Set 7 asks the same of what set 6 left open: batches that wait by their size, deferred envelopes and two sets of priorities. It adds shorter packet intervals, an earlier hedge and fewer verdict reports.
+
+Set 8 asks how the finished build, release 0.5.0 and the probe compare in turn, and what a cascade, 400,000 orders/s, killed leaders and 40,000 light clients do to it.
