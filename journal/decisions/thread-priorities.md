@@ -66,3 +66,7 @@ Four validators and the load generator on 12 vCPUs of a shared machine, `standar
 | nice 19 | one | 22,000; 22,000 | 0.5; 0.4 | 4.1; 5.4 |
 
 Nice 19 gains at least 12% of capacity for 0.6 ms at p99. Sessions make no difference that these runs can show.
+
+## A fourth priority
+
+Consensus, peer and log threads now run at nice 2, so that the ingress and clients go first. [block-costs.md](block-costs.md) has the measurements.
