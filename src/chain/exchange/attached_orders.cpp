@@ -55,18 +55,22 @@ void resize_attachment(State& state, OrderKey key, TriggerPhase phase, int64_t s
   state.emit(key.account, protocol::OrderModifiedEvent{key.client_order_id, order.market, order.price, order.size});
 }
 
+// Whether `attachment` would fire at the mark at which an entry that is limited at `limit_price` is expected to fill.
+bool is_due_at_entry(const State& state, const PlaceOrder& attachment, int64_t limit_price) {
+  const int64_t sign = -get_sign(attachment.side);
+  const int64_t report = state.markets[attachment.market].get_report();
+  return is_trigger_due(attachment, sign * std::min(sign * limit_price, sign * report));
+}
+
 }  // namespace
 
 TradingResult check_attachments(State& state, AccountIndex account, const PlaceOrder& entry, int64_t limit_price) {
   const AttachmentList<PlaceOrder> orders = make_attachments(entry);
-  // The mark at which the entry is expected to fill.
-  const int64_t sign = get_sign(entry.side);
-  const int64_t entry_mark = sign * std::min(sign * limit_price, sign * state.markets[entry.market].get_report());
   for (const PlaceOrder& order : orders) {
     const OrderKey key{account, order.client_order_id};
     if (state.books.find_order(key) != no_index || state.triggers.contains(key))
       return refuse(TradingRefusal::duplicate_client_order_id);
-    if (is_trigger_due(order, entry_mark)) return refuse(TradingRefusal::would_trigger_immediately);
+    if (is_due_at_entry(state, order, limit_price)) return refuse(TradingRefusal::would_trigger_immediately);
   }
   return check_trigger_entries(state, state.accounts[account], std::ssize(orders));
 }
@@ -86,6 +90,23 @@ bool has_unfilled_attachments(const State& state, AccountIndex account) {
     is_found = is_found || (trigger.phase == TriggerPhase::unfilled && !trigger.cancel_reason);
   });
   return is_found;
+}
+
+TradingResult check_entry_price(const State& state, OrderKey entry, int64_t limit_price) {
+  for (const OrderKey& key : list_attachments(state, entry)) {
+    const TriggerOrder& trigger = state.triggers.at(key);
+    if (trigger.phase == TriggerPhase::unfilled && is_due_at_entry(state, trigger.order, limit_price))
+      return refuse(TradingRefusal::would_trigger_immediately);
+  }
+  return {};
+}
+
+void resize_unfilled_attachments(State& state, OrderKey entry, int64_t size) {
+  for (const OrderKey& key : list_attachments(state, entry)) {
+    const TriggerOrder& trigger = state.triggers.at(key);
+    if (trigger.phase == TriggerPhase::unfilled && trigger.order.size.value != size)
+      resize_attachment(state, key, TriggerPhase::unfilled, size);
+  }
 }
 
 void cover_entry_fill(State& state, OrderKey entry, int64_t opened_size, int64_t remaining_size) {

@@ -12,7 +12,9 @@ namespace tuvalo::exchange {
 void add_attachments(State& state, AccountIndex account, const protocol::PlaceOrder& entry);
 bool has_unfilled_attachments(const State& state, AccountIndex account);
 
-// These accept the key of any order.
+// These accept the key of any order. The first two concern a change of the entry, and only its unfilled attachments.
+[[nodiscard]] TradingResult check_entry_price(const State& state, OrderKey entry, int64_t limit_price);
+void resize_unfilled_attachments(State& state, OrderKey entry, int64_t size);
 void cover_entry_fill(State& state, OrderKey entry, int64_t opened_size, int64_t remaining_size);
 void record_ended_entry(State& state, OrderKey entry, CancelReason reason);
 

@@ -80,6 +80,29 @@ TEST_F(AttachedOrders, DoNotCoverLotsThatClosedAShort) {
   EXPECT_THAT(list_open_sizes(), ElementsAre(3, 3));
 }
 
+TEST_F(AttachedOrders, FollowTheSizeOfAChangedEntryUntilItFills) {
+  ASSERT_EQ(apply(trader, make_entry()), "ok");
+  const ClientOrderId id = last_id;
+  ASSERT_EQ(apply(trader, ModifyOrder{id, market, Price(99), Size(20)}), "ok");
+  EXPECT_THAT(list_open_sizes(), ElementsAre(20, 20, 20));
+  ASSERT_EQ(apply(trader, AmendOrder{id, market, std::nullopt, Size(8)}), "ok");
+  EXPECT_THAT(list_open_sizes(), ElementsAre(8, 8, 8));
+  place(maker, -3, 99);
+  ASSERT_EQ(apply(trader, ModifyOrder{id, market, Price(99), Size(20)}), "ok");
+  EXPECT_THAT(list_open_sizes(), ElementsAre(20, 3, 3));
+}
+
+TEST_F(AttachedOrders, AChangeCannotMoveTheEntryPastThem) {
+  ASSERT_EQ(apply(trader, make_entry()), "ok");
+  const ClientOrderId id = last_id;
+  EXPECT_EQ(apply(trader, AmendOrder{id, market, Price(97)}), "would_trigger_immediately");
+  set_price(106);
+  EXPECT_EQ(apply(trader, AmendOrder{id, market, Price(105)}), "would_trigger_immediately");
+  EXPECT_EQ(apply(trader, AmendOrder{id, market, Price(104)}), "ok");
+  set_price(96);
+  EXPECT_EQ(apply(trader, AmendOrder{id, market, std::nullopt, Size(1)}), "ok");
+}
+
 TEST_F(AttachedOrders, ARefusalPlacesNothing) {
   PlaceOrder entry = make_entry();
   entry.stop_loss_price = Price(100);

@@ -436,7 +436,8 @@ OrderIndex find_open_order(const State& state, const OrderKey& key, MarketId mar
 }
 
 [[gnu::flatten]] TradingResult apply_action(State& state, AccountIndex account, const protocol::ModifyOrder& action) {
-  const OrderIndex index = find_open_order(state, {account, action.client_order_id}, action.market);
+  const OrderKey key{account, action.client_order_id};
+  const OrderIndex index = find_open_order(state, key, action.market);
   if (index == no_index) return refuse(TradingRefusal::unknown_order);
   const Order old_order = state.books[index];
   PlaceOrder order = describe_order(state, old_order);
@@ -444,18 +445,23 @@ OrderIndex find_open_order(const State& state, const OrderKey& key, MarketId mar
   order.size = action.size;
   TUVALO_TRY(check_order_fields(state, order));
 
-  const protocol::OrderModifiedEvent event{action.client_order_id, action.market, action.price, action.size};
+  const bool may_have_attachments = state.accounts[account].trigger_count > 0;
+  const auto report_change = [&] {
+    state.emit(account, protocol::OrderModifiedEvent{action.client_order_id, action.market, action.price, action.size});
+    if (may_have_attachments) resize_unfilled_attachments(state, key, action.size.value);
+  };
   if (action.price == old_price && action.size.value < old_order.size) {
     shrink_resting_order(state, index, old_order.size - action.size.value);
-    state.emit(account, event);
+    report_change();
     return {};
   }
   TUVALO_TRY(check_switches(state, account, action.market));
   Entry entry(state, account, order);
   TUVALO_TRY(check_matching(state, entry));
   TUVALO_TRY(check_entry(state, entry, old_order.size));
+  if (may_have_attachments && action.price != old_price) TUVALO_TRY(check_entry_price(state, key, entry.taker.limit_price));
   remove_resting_order(state, index);
-  state.emit(account, event);
+  report_change();
   execute_entry(state, entry, old_order.filled_size);
   return {};
 }

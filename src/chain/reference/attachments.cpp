@@ -21,15 +21,33 @@ std::vector<PlaceOrder> make_attachments(const PlaceOrder& entry) {
 
 }  // namespace
 
+bool Model::is_due_at_entry(const PlaceOrder& attachment, const PlaceOrder& entry) const {
+  const auto [low, high] = std::minmax({get_limit_price(entry), listings_[entry.market].report});
+  return get_direction(attachment) * ((entry.side == Side::buy ? low : high) - attachment.trigger_price.value) >= 0;
+}
+
+Refusal Model::check_entry_price(AccountIndex account, const PlaceOrder& entry) const {
+  for (const OpenOrder& open : list_attachments(account, entry.client_order_id)) {
+    if (open.is_unfilled && is_due_at_entry(open.order, entry)) return TradingRefusal::would_trigger_immediately;
+  }
+  return std::nullopt;
+}
+
+// The attachments that wait for the order's fill take its size.
+void Model::report_change(AccountIndex account, const OrderModifiedEvent& event) {
+  events.push_back({account, event});
+  for (const OpenOrder& open : list_attachments(account, event.client_order_id)) {
+    if (open.is_unfilled && open.order.size != event.remaining_size)
+      resize_attachment(open, /*is_unfilled=*/true, event.remaining_size.value);
+  }
+}
+
 Refusal Model::check_attachments(AccountIndex account, const PlaceOrder& entry) const {
   if (!entry.has_attachments()) return std::nullopt;
-  const auto [low, high] = std::minmax({get_limit_price(entry), listings_[entry.market].report});
-  const int64_t entry_mark = entry.side == Side::buy ? low : high;
   const std::vector<PlaceOrder> orders = make_attachments(entry);
   for (const PlaceOrder& order : orders) {
     if (is_id_taken(account, order.client_order_id)) return TradingRefusal::duplicate_client_order_id;
-    if (get_direction(order) * (entry_mark - order.trigger_price.value) >= 0)
-      return TradingRefusal::would_trigger_immediately;
+    if (is_due_at_entry(order, entry)) return TradingRefusal::would_trigger_immediately;
   }
   return check_trigger_entries(account, std::ssize(orders));
 }

@@ -167,6 +167,9 @@ class Model {
   void trim_protections(AccountIndex account);
 
   // attachments.cpp
+  bool is_due_at_entry(const PlaceOrder& attachment, const PlaceOrder& entry) const;
+  Refusal check_entry_price(AccountIndex account, const PlaceOrder& entry) const;
+  void report_change(AccountIndex account, const protocol::OrderModifiedEvent& event);
   Refusal check_attachments(AccountIndex account, const PlaceOrder& entry) const;
   void add_attachments(AccountIndex account, const PlaceOrder& entry);
   std::vector<OpenOrder> list_attachments(AccountIndex account, ClientOrderId entry_id) const;

@@ -240,17 +240,19 @@ Refusal Model::act(AccountIndex account, const ModifyOrder& action) {
   const OrderModifiedEvent event{id, action.market, action.price, action.size};
   if (order.price == old.order.price && order.size < old.order.size) {
     reduce_order(account, id, old.order.size.value - order.size.value, 0);
-    events.push_back({account, event});
+    report_change(account, event);
     return std::nullopt;
   }
   if (has_switch_fired(account, order)) return TradingRefusal::dead_man_switch_fired;
   if (must_wait(order)) return TradingRefusal::liquidation_pending;
   erase_order(account, id);
-  if (const Refusal refusal = check_entry(account, order)) {
+  Refusal refusal = check_entry(account, order);
+  if (!refusal && order.price != old.order.price) refusal = check_entry_price(account, order);
+  if (refusal) {
     insert_order(account, old.order, old.filled, old.sequence);
     return refusal;
   }
-  events.push_back({account, event});
+  report_change(account, event);
   if (order.price == old.order.price && bug_ == Bug::larger_modify_keeps_priority) {
     insert_order(account, order, old.filled, old.sequence);
   } else {
