@@ -130,6 +130,8 @@ test("the terminal places and lists each kind, and the SDK reads the same terms"
     openOrders.map(({ order }) => order.clientOrderId),
     [trailing.clientOrderId],
   );
+  // The chain does not list the id as used, although it was.
+  await assert.rejects(runTerminal(2, `order cancel ${entry.stop_loss_id} --market ${symbol}`), /may have filled/);
 });
 
 test("the SDK's TWAP fills no more than its size, and an abort stops it", async (context) => {

@@ -80,8 +80,14 @@ for (const [traderIndex, missesUpdates] of [false, true].entries()) {
       [takeProfit, stopLoss].map(({ algoId }) => [algoId, "0.004"]),
     );
 
+    let unseenEntry;
     // The take-profit grows to 0.007, fills its earlier size, and is cancelled.
     gateway = await restartGateway(gateway, traderIndex, missesUpdates, async () => {
+      unseenEntry = await runTerminal(
+        "order place buy 0.01 BTCUSDC --price 95000 --attach-stop-loss 90000",
+        traderIndex,
+      );
+      await runTerminal(`order cancel ${unseenEntry.id}`, traderIndex);
       await trade("sell", 0.003, 100_000);
       await runTerminal("order place buy 0.004 BTCUSDC --price 100900");
       await runTerminal(`order cancel ${entry.chainOrderId}`, traderIndex);
@@ -100,6 +106,8 @@ for (const [traderIndex, missesUpdates] of [false, true].entries()) {
     assertFields(fired, { ...getExpected("CANCELED", "0.007"), executedQty: "0.004" });
     assertFields(linked, { ...getExpected("EXPIRED", "0.007"), executedQty: "0.000" });
     assertFields(await getOrder(gateway, "trailing"), { status: "NEW" });
+    const unseen = await gateway.call("GET", "/fapi/v1/order", { orderId: unseenEntry.stop_loss_id });
+    assert.equal(unseen.status ?? unseen.code, missesUpdates ? -1007 : "CANCELED");
     await runTerminal("order cancel-all", traderIndex);
   });
 }

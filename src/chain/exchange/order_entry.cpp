@@ -459,7 +459,8 @@ OrderIndex find_open_order(const State& state, const OrderKey& key, MarketId mar
   Entry entry(state, account, order);
   TUVALO_TRY(check_matching(state, entry));
   TUVALO_TRY(check_entry(state, entry, old_order.size));
-  if (may_have_attachments && action.price != old_price) TUVALO_TRY(check_entry_price(state, key, entry.taker.limit_price));
+  if (may_have_attachments && action.price != old_price)
+    TUVALO_TRY(check_entry_price(state, key, entry.taker.limit_price));
   remove_resting_order(state, index);
   report_change();
   execute_entry(state, entry, old_order.filled_size);

@@ -47,11 +47,11 @@ Result<Report> describe_unmatched_cancel(Session& session, const CancelOrder& ca
   const auto is_order = [id](const OpenOrderView& open) { return open.order.client_order_id == id; };
   if (std::ranges::any_of(snapshot->used_id_runs, has_id) || std::ranges::any_of(snapshot->view.open_orders, is_order))
     return tl::unexpected(session.describe_refusal(cancel, *progress.outcome));
-  // The runs leave out used ids in old gaps, but never the highest of a bit length.
+  // The runs leave out attached orders, and used ids in old gaps, but never the highest of a bit length.
   const auto is_later = [id](const auto& run) {
     return run.second > id && std::bit_width(run.first) <= std::bit_width(id);
   };
-  if (std::ranges::any_of(snapshot->used_id_runs, is_later)) {
+  if (id >= first_attached_order_id || std::ranges::any_of(snapshot->used_id_runs, is_later)) {
     session.mark_outcome_unknown();
     return make_error(
         "order {} was not open at height {}. It may have filled or ended earlier; if not, its id is now blocked", id,

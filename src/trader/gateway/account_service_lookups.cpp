@@ -69,7 +69,8 @@ ApiResult<const Order*> AccountService::resolve_order_name(const std::string& na
 
 ApiResult<> AccountService::check_unused_chain_id(protocol::ClientOrderId id) {
   if (!store_.is_unseen_chain_id(id) && !TUVALO_TRY(find_archived_id(id)).is_used) {
-    if (!store_.may_be_in_closed_gap(id)) return is_derived_chain_order_id(id) ? check_unused_names() : ApiResult<>();
+    if (!store_.may_be_omitted_from_runs(id))
+      return is_derived_chain_order_id(id) ? check_unused_names() : ApiResult<>();
     return make_api_error(
         ErrorCode::outcome_unknown,
         "No open order has chainOrderId {}, and the chain does not show whether an earlier one had it.", id);

@@ -435,8 +435,8 @@ class OrderStore {
   // Whether the chain is known to have accepted an order of this name that the store lacks. The RowArchive has more.
   bool is_unseen_name(std::string_view name) const;
   bool is_unseen_chain_id(protocol::ClientOrderId id) const;
-  // Whether `id` can have been used before the last load, and lie in a gap that the chain has closed.
-  bool may_be_in_closed_gap(protocol::ClientOrderId id) const;
+  // Whether `id` can have been used before the last load, although the loaded runs of used ids lack it.
+  bool may_be_omitted_from_runs(protocol::ClientOrderId id) const;
   // Whether release 0.5.0 has evicted an order of this name whose acceptance was unknown.
   bool is_uncertain_name(std::string_view name) const;
   const std::set<protocol::ClientOrderId>& get_unlisted_chain_ids() const { return unlisted_chain_ids_; }

@@ -120,8 +120,17 @@ bool OrderStore::is_unseen_chain_id(ClientOrderId id) const {
   return unseen_chain_ids_.contains(id) || find_run(used_id_runs_, id) != nullptr;
 }
 
-// The runs omit closed gaps, and a gap closes only below a run of its own bit length.
-bool OrderStore::may_be_in_closed_gap(ClientOrderId id) const {
+// The runs omit attached orders and closed gaps, and a gap closes only below a run of its own bit length.
+bool OrderStore::may_be_omitted_from_runs(ClientOrderId id) const {
+  if (id >= protocol::first_attached_order_id) {
+    // An entry with a counter's id and one with a derived id give the same attached id.
+    const ClientOrderId entry_id = (id - protocol::first_attached_order_id) / 2;
+    const ClientOrderId derived_id = entry_id + protocol::first_attached_order_id / 2;
+    const auto is_in_runs = [&](ClientOrderId each) { return find_run(used_id_runs_, each) != nullptr; };
+    if (std::ranges::any_of(std::array{entry_id, derived_id, forgotten_ids_marker}, is_in_runs) ||
+        may_be_omitted_from_runs(entry_id))
+      return true;
+  }
   const auto next = std::ranges::upper_bound(used_id_runs_, id, {}, &UsedIdRun::first);
   return !is_derived_chain_order_id(id) && next != used_id_runs_.end() &&
          std::bit_width(next->first) == std::bit_width(id);
