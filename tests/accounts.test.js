@@ -186,6 +186,23 @@ test("voted fee tiers pay a rebate, and the gateway reports it with the rates an
   assert.deepEqual(rebates, [-100, 150]);
 });
 
+test("a sub-account discloses a fill that earned a rebate", async () => {
+  await assertSuccess(2, "key register --sub-account 1");
+  await assertSuccess(2, "transfer 5000 --to-sub-account 1");
+  const [{ oracle_price: price }] = (await chain.runTerminal(2, "markets")).markets;
+  await assertSuccess(2, `order place sell 0.02 BTCUSDC --price ${price} --sub-account 1`);
+  for (let count = 0; count < 2; ++count) await assertSuccess(3, `order place buy 0.01 BTCUSDC --price ${price}`);
+  const { viewerKey } = deriveSubAccount(await readKeys(devnet, 2), 1);
+  const fill = (await waitForEntries(viewerKey, (found) => found.length === 3)).at(-1);
+  assert.ok(fill.fee < 0n);
+
+  const [path, url] = [getScratchPath("fill.toml"), nodes.observers[0].http_url];
+  const source = ["--key-file", await writeKeyFile(devnet, 2), "--sub-account", 1, "--url", url];
+  const claim = ["--stealth-address", Buffer.from(fill.stealthAddress).toString("hex"), "--message", "audit", "--output", path];
+  await runTuvalo("disclosure", "create", ...source, ...claim);
+  assert.match(await runTuvalo("disclosure", "verify", path, "--url", url), new RegExp(`"fee": ?${fill.fee}\\b`));
+});
+
 test("a vote names the venue", async () => {
   const getStaking = () => fetchJson(`${nodes.validators[0].http_url}/v1/staking`);
   const [{ operator_key: operatorKey }] = (await getStaking()).operators;

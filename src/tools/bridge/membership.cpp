@@ -11,7 +11,7 @@ Result<Membership> read_membership(const launch::Path& data_directory) {
   const launch::Path path = data_directory / file_name;
   if (std::error_code error; !std::filesystem::exists(path, error) && !error) return Membership();
   const std::string text = TUVALO_TRY(launch::read_text_file(path));
-  const Result<Membership> membership =
+  Result<Membership> membership =
       parse_hex(text).and_then([](const Bytes& bytes) { return decode<Membership>(bytes); });
   if (!membership) return make_error("{} is damaged: {}", path.string(), membership.error().message);
   return membership;

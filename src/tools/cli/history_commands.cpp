@@ -133,6 +133,7 @@ Result<> print_history(const HistoryOptions& options) {
 struct DiscloseOptions {
   Path key_file;
   Path passphrase_file;
+  uint32_t sub_account_index = 0;
   crypto::StealthAddress address{};
   std::string message;
   Path output;
@@ -140,7 +141,7 @@ struct DiscloseOptions {
 };
 
 Result<> write_disclosure(const DiscloseOptions& options) {
-  const crypto::TraderKeys keys = TUVALO_TRY(wallet::read_trader_keys(options.key_file, options.passphrase_file));
+  const crypto::TraderKeys keys = TUVALO_TRY(wallet::read_trader_keys(options.key_file, options.passphrase_file)).derive_sub_account(options.sub_account_index);
   api::ApiClient observer(options.statement.url, request_timeout);
   const statement::Statement result = TUVALO_TRY(fetch_statement(options.statement, keys.viewer_key, observer));
   const auto entry = std::ranges::find(result.entries, options.address, &statement::Entry::address);
@@ -176,7 +177,7 @@ Result<> print_disclosed_trade(const VerifyOptions& options) {
 void add_disclosure_commands(Command& group) {
   Command& create = group.add_command("create", "Write a proof of one fill");
   auto& disclose = create.create_state<DiscloseOptions>();
-  add_key_file_options(create, disclose.key_file, disclose.passphrase_file).require();
+  add_key_file_options(create, disclose).require();
   create.add_option("--stealth-address", "HEX", disclose.address, parse_fixed_hex<32>, "Of the fill, from `history`")
       .require();
   create.add_option("--message", disclose.message, "Text from the recipient, which the proof signs").require();

@@ -67,8 +67,7 @@ struct KeyOptions {
 
 KeyOptions& add_key_options(Command& command) {
   auto& options = command.create_state<KeyOptions>();
-  add_key_file_options(command, options.key_file, options.passphrase_file).require();
-  add_sub_account_option(command, options.sub_account_index);
+  add_key_file_options(command, options).require();
   return options;
 }
 

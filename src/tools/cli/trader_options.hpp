@@ -9,18 +9,15 @@ namespace tuvalo::cli {
 
 inline constexpr int unknown_outcome_exit_code = 3;
 
-// Returns the option --key-file.
-Option& add_key_file_options(Command& command, auto& key_file, std::filesystem::path& passphrase_file) {
+// Binds the members `key_file`, `passphrase_file` and `sub_account_index` of `options`. Returns the option --key-file.
+Option& add_key_file_options(Command& command, auto& options) {
   Option& option =
-      command.add_option("--key-file", key_file, "The trader's key file").read_environment("TUVALO_KEY_FILE");
-  command.add_option("--passphrase-file", passphrase_file, "Holds the key file's passphrase")
+      command.add_option("--key-file", options.key_file, "The trader's key file").read_environment("TUVALO_KEY_FILE");
+  command.add_option("--passphrase-file", options.passphrase_file, "Holds the key file's passphrase")
       .read_environment("TUVALO_PASSPHRASE_FILE");
-  return option;
-}
-
-inline void add_sub_account_option(Command& command, uint32_t& index) {
-  command.add_option("--sub-account", index, "Use this sub-account of the key file; 0 is its own account")
+  command.add_option("--sub-account", options.sub_account_index, "Use this sub-account of the key file; 0 is its own account")
       .read_environment("TUVALO_SUB_ACCOUNT");
+  return option;
 }
 
 // Makes `command` connect, call `make_report` and print the report.
@@ -29,8 +26,7 @@ void set_report(Command& command, std::string_view example,
 
 inline terminal::SessionOptions& add_account_options(Command& command) {
   auto& options = command.create_state<terminal::SessionOptions>();
-  add_key_file_options(command, options.key_file, options.passphrase_file);
-  add_sub_account_option(command, options.sub_account_index);
+  add_key_file_options(command, options);
   command.add_option("--genesis", options.genesis_file, "The chain's genesis file").read_environment("TUVALO_GENESIS");
   command.add_option("--chain-id", "HEX", options.chain_id, parse_fixed_hex<32>, "With --validator, replaces --genesis")
       .read_environment("TUVALO_CHAIN_ID");
