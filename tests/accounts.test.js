@@ -184,6 +184,8 @@ test("voted fee tiers pay a rebate, and the gateway reports it with the rates an
     ({ parameters }) => getFeeRates(parameters, rollingVolume).makerFeePpm,
   );
   assert.deepEqual(rebates, [-100, 150]);
+  const [market] = (await maker.readMarkets()).markets;
+  assert.throws(() => getFeeRates(market, rollingVolume), /market must be the `parameters` of a market/);
 });
 
 test("a sub-account discloses a fill that earned a rebate", async () => {
@@ -198,7 +200,14 @@ test("a sub-account discloses a fill that earned a rebate", async () => {
 
   const [path, url] = [getScratchPath("fill.toml"), nodes.observers[0].http_url];
   const source = ["--key-file", await writeKeyFile(devnet, 2), "--sub-account", 1, "--url", url];
-  const claim = ["--stealth-address", Buffer.from(fill.stealthAddress).toString("hex"), "--message", "audit", "--output", path];
+  const claim = [
+    "--stealth-address",
+    Buffer.from(fill.stealthAddress).toString("hex"),
+    "--message",
+    "audit",
+    "--output",
+    path,
+  ];
   await runTuvalo("disclosure", "create", ...source, ...claim);
   assert.match(await runTuvalo("disclosure", "verify", path, "--url", url), new RegExp(`"fee": ?${fill.fee}\\b`));
 });

@@ -27,7 +27,10 @@ export class ValidatorSet {
       operatorKey: toHex(schnorr.getPublicKey(this.secrets.operator[index])),
       stake: BigInt(stake),
     }));
-    this.hash = sha256(encodeWords("(bytes32 consensusKey, bytes32 operatorKey, uint64 stake)[]", this.members));
+  }
+
+  get hash() {
+    return sha256(encodeWords("(bytes32 consensusKey, bytes32 operatorKey, uint64 stake)[]", this.members));
   }
 
   sign(message, keyKind, signerIndexes = [...this.members.keys()]) {

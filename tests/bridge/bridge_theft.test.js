@@ -125,6 +125,23 @@ async function checkForgedHandover(bridged, thief, stolenSet) {
   await bridged.waitForBridges("the chain's set signs", (status) => status.signing_epoch === status.chain_set_epoch);
 }
 
+/** The forged set repeats the honest keys with small stakes, so a lock in its name needs 255 signatures. */
+async function checkCostlyForgedSet(bridged, thief, stolenSet) {
+  const forgedSet = new ValidatorSet([595], "thief");
+  for (let index = 0; index < 255; ++index) {
+    const operatorKey = stolenSet.members[index % stolenSet.members.length].consensusKey;
+    forgedSet.members.push({ ...forgedSet.members[0], operatorKey, stake: 1n });
+  }
+  await thief.submitHandover(stolenSet, 1_000, forgedSet, thiefOptions);
+  await waitForLock(bridged, /handover to epoch 1000/);
+  const { client, contract } = bridged;
+  const filter = { address: contract.address, abi: contract.abi, eventName: "Locked", fromBlock: 0n };
+  const { transactionHash: hash } = (await client.getContractEvents(filter)).at(-1);
+  const { gasUsed } = await client.getTransactionReceipt({ hash });
+  await recover(bridged, "recovery-from-a-costly-set");
+  assert.ok(gasUsed < 200_000n, `the lock used ${gasUsed} gas`);
+}
+
 async function checkFalseDeposit(bridged) {
   const { account } = await bridged.readTrader(1);
   const deposits = [{ id: 99, target: "account", account, amount: 500_000e6 }];
@@ -179,6 +196,7 @@ test("stolen consensus keys take nothing", async (context) => {
   );
   await context.test("and absent validators only delay a withdrawal", () => checkAbsentValidators(bridged));
   await context.test("by a handover", () => checkForgedHandover(bridged, thief, stolenSet));
+  await context.test("by a set that makes a lock costly", () => checkCostlyForgedSet(bridged, thief, stolenSet));
   await context.test("while operator keys have locked the contract", () => checkOperatorLock(bridged));
   await context.test("and neither does a reorganization of final blocks", () => checkReplacedFinalDeposit(bridged));
   await context.test("by a false deposit", () => checkFalseDeposit(bridged));

@@ -7,7 +7,6 @@ import {
   anyBoolean,
   anyBytes,
   anyFunction,
-  anyObject,
   anyString,
   anyValue,
   arrayOf,
@@ -61,7 +60,10 @@ export const formatViewerKey = checked({ key: viewerKey })(keys.formatViewerKey)
 export const parseAccountId = checked({ text: anyString })(accountIds.parseAccountId);
 export const formatAccountId = checked({ accountId })(accountIds.formatAccountId);
 
-export const getFeeRates = checked({ market: anyObject, rollingVolume: anyBigInt })(fees.getFeeRates);
+const marketParameters = satisfying("the `parameters` of a market", (value) =>
+  Array.isArray((value as { feeTiers?: unknown } | null | undefined)?.feeTiers),
+);
+export const getFeeRates = checked({ market: marketParameters, rollingVolume: anyBigInt })(fees.getFeeRates);
 export const parseUnits = checked({ text: anyString, unit })(decimals.parseUnits);
 export const formatUnits = checked({ count: anyBigInt, unit })(decimals.formatUnits);
 

@@ -21,15 +21,19 @@ Result<Signatures> fetch_signatures(const std::string& url, const Statement& sta
       to_bytes(TUVALO_TRY(get_body(client.post("/v1/raw/signatures", to_text(encode(statement)))))));
 }
 
-// Any of the contract's sets can lock or hold, but only the signing set can sign the rest.
+// Any of the contract's sets can lock or hold, but only the signing set can sign the rest. The shortest call wins,
+// because a forged set could otherwise dictate its gas.
 Result<Bytes> encode_task(const ContractState& contract, const RelayTask& task, const Signatures& signatures) {
-  Result<Bytes> data;
-  for (auto set = contract.history.sets.rbegin(); set != contract.history.sets.rend(); ++set) {
-    data = encode_signed_call(*task.statement, task.next_set, set->second.members, signatures,
-                              contract.summary.lock_stake_bps);
-    if (data || !is_veto(task.statement->kind)) break;
+  const auto encode_for_set = [&](const BridgeSet& set) {
+    return encode_signed_call(*task.statement, task.next_set, set, signatures, contract.summary.lock_stake_bps);
+  };
+  Result<Bytes> shortest = encode_for_set(contract.get_signing_set());
+  if (!is_veto(task.statement->kind)) return shortest;
+  for (const auto& [epoch, set] : contract.history.sets) {
+    Result<Bytes> data = encode_for_set(set.members);
+    if (data && (!shortest || data->size() < shortest->size())) shortest = std::move(data);
   }
-  return data;
+  return shortest;
 }
 
 }  // namespace

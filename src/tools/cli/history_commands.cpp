@@ -141,7 +141,8 @@ struct DiscloseOptions {
 };
 
 Result<> write_disclosure(const DiscloseOptions& options) {
-  const crypto::TraderKeys keys = TUVALO_TRY(wallet::read_trader_keys(options.key_file, options.passphrase_file)).derive_sub_account(options.sub_account_index);
+  const crypto::TraderKeys keys = TUVALO_TRY(wallet::read_trader_keys(options.key_file, options.passphrase_file))
+                                      .derive_sub_account(options.sub_account_index);
   api::ApiClient observer(options.statement.url, request_timeout);
   const statement::Statement result = TUVALO_TRY(fetch_statement(options.statement, keys.viewer_key, observer));
   const auto entry = std::ranges::find(result.entries, options.address, &statement::Entry::address);

@@ -15,7 +15,9 @@ Option& add_key_file_options(Command& command, auto& options) {
       command.add_option("--key-file", options.key_file, "The trader's key file").read_environment("TUVALO_KEY_FILE");
   command.add_option("--passphrase-file", options.passphrase_file, "Holds the key file's passphrase")
       .read_environment("TUVALO_PASSPHRASE_FILE");
-  command.add_option("--sub-account", options.sub_account_index, "Use this sub-account of the key file; 0 is its own account")
+  command
+      .add_option("--sub-account", options.sub_account_index,
+                  "Use this sub-account of the key file; 0 is its own account")
       .read_environment("TUVALO_SUB_ACCOUNT");
   return option;
 }
