@@ -31,3 +31,11 @@ One queue by time serves resting and trigger orders, 8,192 per block. Past the b
 ## TWAP
 
 It runs in the TypeScript SDK. On the chain it would be state and work per block for something that a client does as well. Each slice waits for the previous one's outcome, so a lost reply cannot overfill.
+
+## Independent checks
+
+The engine and the model have one author, so they can share a mistake, as they did in [X70](../bugs/x70-entry-outlives-its-stop-loss.md) and [X71](../bugs/x71-changed-entry-ignores-its-attachments.md).
+`exchange/order_terms_test.cpp` therefore checks the promises from events alone. It passed 30,000 seeds of 3,000 steps. It caught a halved protection window at seed 19, and attached orders that end with the position
+while their entry rests at seed 42.
+
+With 1,000,000 orders on one loaded core, the worst block took 17 ms while trailing stops fired, 25 ms while half of them expired at once, and 10 ms while pegs crossed.

@@ -294,7 +294,7 @@ struct TransferIsolatedMargin {
 };
 
 // Limits what takers can fill of the account's quotes, which are its resting orders in `market` that are not
-// reduce-only. A window starts at a fill. When its fills reach a limit, the quotes are cancelled, and new ones are
+// reduce-only. The window slides. When the fills in it reach a limit, the quotes are cancelled, and new ones are
 // refused until this action is sent again.
 struct SetMakerProtection {
   MarketId market = 0;
