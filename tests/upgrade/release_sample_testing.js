@@ -158,8 +158,13 @@ export async function checkGatewayOrders(gateway) {
 /** Repeats the sample's filled order, and fills a new one against an old resting order. @param {Gateway} gateway */
 export async function checkGatewayTrading(gateway) {
   const order = { symbol: "BTCUSDC", side: "BUY", type: "MARKET", quantity: "0.002", newOrderRespType: "RESULT" };
-  await gateway.call("POST", "/fapi/v1/order", { ...order, newClientOrderId: "filled" });
-  const filled = await gateway.call("POST", "/fapi/v1/order", { ...order, newClientOrderId: "new" });
+  const placeOrder = (newClientOrderId) =>
+    waitUntil("the gateway reports no stall", async () => {
+      const reply = await gateway.call("POST", "/fapi/v1/order", { ...order, newClientOrderId });
+      return !/The chain is stalled.*Nothing was sent/.test(reply.msg ?? "") && reply;
+    });
+  await placeOrder("filled");
+  const filled = await placeOrder("new");
   assert.equal(filled.status, "FILLED", JSON.stringify(filled));
   const { positions } = await observations.readAccount(devnet, 10);
   assert.equal(positions[0].size, "0.004", "the repeated client order id must not execute");

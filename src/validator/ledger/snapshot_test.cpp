@@ -18,6 +18,14 @@ class SnapshotTest : public testing::Test {
     return paths;
   }
 
+  Hash read_state_hash(TestValidator& reader) {
+    std::optional<Hash> hash;
+    reader.ledger->read_certified_state(
+        [&](const execution::State* state) { hash = crypto::compute_sha256(encode(*state)); });
+    EXPECT_TRUE(cluster.run_until([&] { return hash.has_value(); }));
+    return hash.value_or(Hash());
+  }
+
   TestCluster cluster{10'000};
   TestValidator& validator = cluster.validators[3];
 };
@@ -35,6 +43,31 @@ TEST_F(SnapshotTest, StateThatDoesNotDecodeSupersedesNoSnapshot) {
   });
   cluster.run_to_height(250);
   EXPECT_EQ(list_manifests(), expected);
+}
+
+TEST_F(SnapshotTest, SnapshotThatIsHeldAtAMismatchIsNeverStored) {
+  cluster.run_to_height(115);
+  // The changed parameter stands in for corrupt memory that no result root has shown yet.
+  validator.ledger->read_certified_state([](const execution::State* state) {
+    ++const_cast<ChainParameters&>(state->get_parameters()).oracle_report_max_age_ms;
+  });
+  validator.wrong_verdict_height = Height(125);
+  cluster.run_to_height(122);
+  // The validator learns of the mismatch only after its peers have stored their snapshots of height 120.
+  cluster.filter_message = [](ValidatorIndex, ValidatorIndex recipient, Message& message) {
+    return recipient == 3 && !std::holds_alternative<PeerStatus>(message) ? std::nullopt : std::optional<Duration>(1ms);
+  };
+  cluster.run_to_height(150);
+  cluster.filter_message = nullptr;
+  cluster.run_to_height(175);
+  cluster.is_halted = true;
+  ASSERT_TRUE(cluster.run_until([&] { return validator.is_current(); }));
+  ASSERT_EQ(validator.get_counters().result_mismatch_count, 1);
+
+  validator.kill();
+  validator.start();
+  ASSERT_TRUE(cluster.run_until([&] { return validator.is_current(); }));
+  EXPECT_EQ(read_state_hash(validator), read_state_hash(cluster.validators[0]));
 }
 
 TEST_F(SnapshotTest, DownloadThatDoesNotDecodeSupersedesNoSnapshot) {

@@ -167,6 +167,7 @@ void Snapshotter::withdraw_offer(Height height) {
 }
 
 void Snapshotter::remove_snapshots() {
+  ++removal_count_;
   offers_.clear();
   save_offers();
   const auto remove_all = [this] {
