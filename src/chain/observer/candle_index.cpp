@@ -46,7 +46,8 @@ void CandleIndex::StoredCandle::merge(const StoredCandle& other) {
 }
 
 StorageResult<std::unique_ptr<CandleIndex>> CandleIndex::open(const storage::Path& directory) {
-  return std::unique_ptr<CandleIndex>(new CandleIndex(TUVALO_TRY(IndexDatabase::open(directory))));
+  auto database = TUVALO_TRY(IndexDatabase::open(directory));
+  return std::unique_ptr<CandleIndex>(new CandleIndex(std::move(database)));
 }
 
 void CandleIndex::add_prices(const protocol::ResultHeader& header, const protocol::PublicResult& result) {
