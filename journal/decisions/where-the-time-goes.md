@@ -231,3 +231,64 @@ One machine cannot show what a packet costs on a tunnelled link, nor how hosts t
 Set 7 asks the same of what set 6 left open: batches that wait by their size, deferred envelopes and two sets of priorities. It adds shorter packet intervals, an earlier hedge and fewer verdict reports.
 
 Set 8 asks how the finished build, release 0.5.0 and the probe compare in turn, and what a cascade, 400,000 orders/s, killed leaders and 40,000 light clients do to it.
+
+## With fewer batches and priorities
+
+This is set 8, at commit `304aeea7`. [block-costs.md](block-costs.md) has the answers of sets 6 and 7. The hosts were AMD EPYC family 26 model 2 with IFMA, and quieter than set 5, so **only rows of this table compare**.
+The probe ran with 1 and 2 ms between packets. Its row has the one with the lower p99, and the other's p99 in brackets.
+
+| In the order run, at 150,000/s unless stated | First promise | With priority | Finality | Bare round trip | Blocks/s | Refused; dropped | Stolen vCPUs, median / worst |
+|---|---|---|---|---|---|---|---|
+| **New** | **3.9 / 17.7** | 5.9 / 70 | 73 / 198 | 2.7 / 18 | 19.9 | 441; 0 | 0.8 / 2.8 |
+| New, `--max-bundle-size 1` | 5.1 / 110 | 9.0 / 163 | 91 / 438 | 3.0 / 56 | 19.3 | 4,548; 0 | 0.6 / 4.1 |
+| Probe | 2.6 / 7.8 (8.2) | 3.2 / 19 | 41 / 81 | 2.2 / 12 | | | 0.3 / 1.6 |
+| Release 0.5.0 | | 9.2 / 94 | 92 / 241 | 2.9 / 30 | 19.5 | 0 | 0.7 / 2.5 |
+| **New** (the run detailed below) | **3.9 / 11.5** | 5.2 / 40 | 68 / 129 | 2.6 / 13 | 20.0 | 0 | 0.6 / 2.1 |
+| New, 400,000/s (detailed below) | 6.7 / 49 | 12.5 / 121 | 111 / 383 | 3.1 / 18 | 19.4 | 0.11%; 0 | 0.4 / 2.8 |
+| Probe | 3.0 / 15.3 (31) | 3.7 / 25 | 41 / 76 | 2.3 / 25 | | | 0.3 / 2.1 |
+| Release 0.5.0 | | 12.3 / 130 | 121 / 422 | 3.3 / 30 | 18.1 | 0 | 1.0 / 3.8 |
+| **New** | **4.6 / 18.2** | 7.5 / 67 | 79 / 167 | 3.4 / 25 | 19.9 | 0 | 1.3 / 3.3 |
+| New, 400,000/s | 10.1 / 172 | 27 / 205 | 148 / 823 | 4.6 / 46 | 17.5 | 0.34%; 0 | 0.7 / 3.9 |
+| Probe | 3.0 / 14.1 (17) | 4.0 / 43 | 45 / 97 | 2.6 / 25 | | | 0.5 / 3.4 |
+| Release 0.5.0 | | 12.6 / 137 | 100 / 362 | 4.2 / 46 | 19.1 | 0 | 1.2 / 3.1 |
+| New, a cascade of 20,048 liquidations; `check --strict` passed | 5.3 / 25 | 7.9 / 65 | 89 / 232 | 3.5 / 27 | 19.9 | 0 | 0.9 / 3.7 |
+| New, each of 21 validators of equal stake killed once in 78 s | 4.6 / 28 | 6.9 / 73 | 79 / 208 | 3.4 / 32 | 20.0 | 0 | 0.9 / 3.9 |
+| New, 40,000 clients, all but 50 of them light | 10.9 / ∞ | 17.5 / ∞ | 103 / ∞ | 6.4 / 63 | 19.9 | 0.10%; 1.1% | 1.1 / 4.6 |
+
+**The targets of 15 ms and 150 ms hold in one run of three.** The ratios to the next probe are 2.3, 0.75 and 1.3. The first run refused 441 orders as `overloaded`, which no run of release 0.5.0 did. We did not trace that.
+In each of the three runs the first promise's p99 was below that of a bare round trip at the same time.
+
+The kills left block gaps of 71-157 ms, with a median of 97. The longest wait for a promise at a kill was 34 ms in the median and 290 at most, and the worst 2 s had a p99 of 117.
+With 40,000 clients the generator's own lag had a p99 of 795 ms, so that row shows the load hosts' limit and perhaps not the chain's. No pre-confirmed order was dropped in any run.
+
+| At 150,000/s | New | Release 0.5.0 |
+|---|---|---|
+| A validator's processor time per order, µs | 10.9-11.7; 7.8-8.0 at 400,000/s | 14.1-14.4 |
+| Bytes from peers per order | 157-160 | 313-318 |
+| Cancels overtaken by an action sent 5 ms later | 0.4-1.3%; resting orders' 0.08-0.8% | 7.6-12% |
+
+| Time since the cutoff, for the median / the 99th percentile block | Half of the validators | The last | Half, at 400,000/s | The last, at 400,000/s |
+|---|---|---|---|---|
+| Payload built (leader) | 8.6 / 14 | | 12.5 / 44 | |
+| Proposal received | 11 / 21 | 17 / 69 | 17 / 62 | 27 / 91 |
+| Every batch held | 12 / 36 | 18 / 70 | 20 / 71 | 31 / 90 |
+| Log and witnesses synced | 15 / 45 | 30 / 68 | 28 / 89 | 53 / 141 |
+| Final | 25 / 56 | 37 / 89 | 43 / 116 | 65 / 175 |
+| Every verdict | 27 / 57 | 38 / 89 | 46 / 117 | 67 / 184 |
+| Executed | 28 / 58 | 42 / 133 | 52 / 145 | 162 / 635 |
+| Result certified | 30 / 59 | 43 / 134 | 55 / 146 | 164 / 636 |
+
+| Threads, µs per order | 150,000/s | 400,000/s |
+|---|---|---|
+| The tunnel and kernel workers | 6.6 | 3.0 |
+| `peer`, `core`, `ingress` | 1.9, 1.5, 1.3 | 1.0, 0.66, 0.74 |
+| `verification`, `dispatch` | 0.96, 0.96 | 0.96, 0.71 |
+| `execution`, `replica`, `compute` | 0.73, 0.64, 1.8 | 0.70, 0.60, 1.4 |
+| `log`, `archive` | 0.50, 0.32 | 0.41, 0.37 |
+
+| Of the median validator host's 8 vCPUs | User code | Kernel | Stolen | Idle | Disk busy |
+|---|---|---|---|---|---|
+| 150,000/s | 1.2 | 1.3 | 0.7 | 4.8 | 20% |
+| 400,000/s | 2.4 | 1.7 | 0.3 | 3.5 | 35% |
+
+The last validators were again the starved ones. At 400,000/s host 9 lost 2.8 vCPUs and was last for 215 of 285 blocks. A load host's clients take 1.0 vCPU, a quarter of it in the kernel, and its tunnel as much again.
