@@ -10,10 +10,11 @@
 namespace tuvalo::exchange {
 namespace {
 
-int64_t compute_account_steps_left(const State& state, Account& account) {
+int64_t compute_account_steps_left(const State& state, Account& account, StepKind kind) {
+  const bool has_check_steps = kind != StepKind::fill_or_kill_check || state.budget.account_check_steps > 0;
   const int64_t collateral = get_collateral(state, account);
   const int64_t step_count =
-      state.budget.account_steps > 0
+      state.budget.account_steps > 0 && has_check_steps
           ? std::min(base_account_steps + collateral / collateral_per_account_step, max_account_steps)
           : std::min(base_reserved_steps + collateral / collateral_per_reserved_step, max_reserved_steps);
   return std::max<int64_t>(step_count - state.get_block_work(account).account_steps, 0);
@@ -112,15 +113,16 @@ int64_t compute_step_limit(const State& state, Account& account, StepKind kind) 
   int64_t shared_steps = has_shared_steps ? shared_step_threshold : 0;
   if (kind == StepKind::fill_or_kill_check)
     shared_steps = std::clamp<int64_t>(budget.fill_or_kill_steps, 0, shared_steps);
-  return std::max(compute_account_steps_left(state, account) + shared_steps, guaranteed_match_steps_per_order);
+  return std::max(compute_account_steps_left(state, account, kind) + shared_steps, guaranteed_match_steps_per_order);
 }
 
 void charge_steps(State& state, Account& account, int64_t step_count, StepKind kind) {
-  const int64_t own_steps = std::min(step_count, compute_account_steps_left(state, account));
+  const int64_t own_steps = std::min(step_count, compute_account_steps_left(state, account, kind));
   BlockWork& work = state.get_block_work(account);
   work.account_steps += own_steps;
   work.total += step_count;
   if (kind == StepKind::fill_or_kill_check) {
+    state.budget.account_check_steps -= own_steps;
     state.budget.fill_or_kill_steps -= step_count - own_steps;
     if (step_count > own_steps) work.total += compute_overdraft_work(-state.budget.fill_or_kill_steps);
   } else {

@@ -89,6 +89,21 @@ TEST_F(Work, FailedFillOrKillCheckPastTheBudgetCostsMoreAsTheFloodGrows) {
   EXPECT_EQ(measure_work(sender, 1), 61);
 }
 
+TEST_F(Work, FailedChecksOfManyAccountsVisitABoundedNumberOfOrders) {
+  for (int count = 0; count < 2'000; ++count) place(maker, -1, 100);
+  int64_t work = 0;
+  for (int count = 0; count < 1'000; ++count) {
+    const AccountIndex sender = add_account(to_usd(100'000));
+    EXPECT_NE(apply(sender, make_fill_or_kill(2'001, 100)), "ok");
+    work += exchange.get_block_work(sender);
+  }
+  EXPECT_LT(work, account_check_steps_per_block + fill_or_kill_steps_per_block + 1'000 * 12);
+  const AccountIndex taker = add_account(to_usd(100'000));
+  EXPECT_EQ(apply(taker, make_fill_or_kill(base_reserved_steps, 100)), "ok");
+  place(taker, 500, 100);
+  EXPECT_EQ(get_position(taker), 500 + base_reserved_steps);
+}
+
 TEST_F(Work, SweepThatUsesTheSharedStepsLeavesOthersTheirOwn) {
   const AccountIndex taker = add_account(to_usd(10'000));
   for (int count = 0; count < 70'000; ++count) place(maker, -1, 100);

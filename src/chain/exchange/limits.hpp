@@ -70,6 +70,8 @@ inline constexpr int64_t order_match_steps_per_block = 1 << 16;
 inline constexpr int64_t shared_step_threshold = 8'192;
 // Once all accounts have matched this many of their own steps, each keeps only its reserved steps.
 inline constexpr int64_t account_steps_per_block = 4'096;
+// The same for the steps of failed checks, which settle nothing.
+inline constexpr int64_t account_check_steps_per_block = 1 << 16;
 inline constexpr int64_t fill_or_kill_steps_per_block = 1 << 14;
 inline constexpr int64_t guaranteed_match_steps_per_order = 1;
 inline constexpr int64_t liquidation_match_steps_per_block = 4'096;

@@ -136,6 +136,7 @@ struct Treasury {
 struct BlockBudget : CascadeLimits {
   int64_t match_steps = order_match_steps_per_block;  // Refilled for triggers.
   int64_t account_steps = account_steps_per_block;
+  int64_t account_check_steps = account_check_steps_per_block;
   int64_t fill_or_kill_steps = fill_or_kill_steps_per_block;
   int64_t trigger_steps = trigger_steps_per_block;
   int64_t bulk_cancels = bulk_cancels_per_block;
@@ -146,6 +147,7 @@ struct BlockBudget : CascadeLimits {
   // Crossed pegged orders and trigger orders each get the steps of a whole block.
   void refill_match_steps() {
     account_steps = account_steps_per_block;
+    account_check_steps = account_check_steps_per_block;
     match_steps = order_match_steps_per_block;
     fill_or_kill_steps = fill_or_kill_steps_per_block;
     trigger_steps = trigger_steps_per_block;

@@ -15,10 +15,11 @@ bool Model::can_add_entry(AccountIndex account, int64_t entry_count) const {
 }
 
 // The steps that no other account can use up.
-int64_t Model::count_own_steps(AccountIndex account) const {
+int64_t Model::count_own_steps(AccountIndex account, bool is_check) const {
   const Integer collateral_usd = get_collateral(account) / 1'000'000;
-  const Integer step_count = steps_.own < 4'096 ? std::min<Integer>(64 + collateral_usd / 25, 1'024)
-                                                : std::min<Integer>(8 + collateral_usd / 100'000, 64);
+  const bool has_full_share = steps_.own < 4'096 && (!is_check || steps_.own_check < 65'536);
+  const Integer step_count = has_full_share ? std::min<Integer>(64 + collateral_usd / 25, 1'024)
+                                            : std::min<Integer>(8 + collateral_usd / 100'000, 64);
   const Trader& trader = traders_[account];
   return std::max<int64_t>(
       static_cast<int64_t>(step_count) - (trader.step_block == block_count_ ? trader.own_step_count : 0), 0);
@@ -28,16 +29,16 @@ int64_t Model::count_own_steps(AccountIndex account) const {
 int64_t Model::get_step_limit(AccountIndex account, bool is_check) const {
   int64_t shared_count = steps_.shared < 8'192 ? 8'192 : 0;
   if (is_check) shared_count = std::clamp<int64_t>(16'384 - steps_.check, 0, shared_count);
-  return std::max<int64_t>(count_own_steps(account) + shared_count, 1);
+  return std::max<int64_t>(count_own_steps(account, is_check) + shared_count, 1);
 }
 
 void Model::charge_steps(AccountIndex account, int64_t step_count, bool is_check) {
   if (step_count == 0) return;
-  const int64_t own_count = std::min(step_count, count_own_steps(account));
+  const int64_t own_count = std::min(step_count, count_own_steps(account, is_check));
   Trader& trader = traders_[account];
   if (std::exchange(trader.step_block, block_count_) != block_count_) trader.own_step_count = 0;
   trader.own_step_count += own_count;
-  if (!is_check) steps_.own += own_count;
+  (is_check ? steps_.own_check : steps_.own) += own_count;
   (is_check ? steps_.check : steps_.shared) += step_count - own_count;
   if (!is_check) steps_.total += step_count;
 }

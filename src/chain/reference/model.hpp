@@ -311,7 +311,7 @@ class Model {
   // budgets.cpp
   Integer get_collateral(AccountIndex account) const;
   bool can_add_entry(AccountIndex account, int64_t entry_count) const;
-  int64_t count_own_steps(AccountIndex account) const;
+  int64_t count_own_steps(AccountIndex account, bool is_check) const;
   int64_t get_step_limit(AccountIndex account, bool is_check) const;
   void charge_steps(AccountIndex account, int64_t step_count, bool is_check);
   void cancel_orders_above(AccountIndex account, const Integer& max_count);

@@ -163,10 +163,11 @@ struct DeferredCancels {
 
 // A step is one resting order that a taker visits.
 struct StepCounts {
-  int64_t own = 0;     // Matched from the accounts' own steps.
-  int64_t shared = 0;  // Matched from the block's shared steps.
-  int64_t check = 0;   // Of failed fill-or-kill checks, beyond the accounts' own steps.
-  int64_t total = 0;   // Matched, from either kind of step.
+  int64_t own_check = 0;  // Of the accounts' own steps, those of failed checks.
+  int64_t own = 0;        // Matched from the accounts' own steps.
+  int64_t shared = 0;     // Matched from the block's shared steps.
+  int64_t check = 0;      // Of failed fill-or-kill checks, beyond the accounts' own steps.
+  int64_t total = 0;      // Matched, from either kind of step.
 };
 
 // What a block has left for finding and closing the groups at risk.
