@@ -43,7 +43,7 @@ These are simulator runs with 7 validators, on 1 to 8 seeds. Each row includes t
 | Half of the mean lane's rate over 100 ms as execution's proven rate | At four times the capacity it was twice too high: blocks stopped for 380 ms. Over 1 s, the longest gap is 60 ms |
 | Scaling the shares by the age of the last result | No gain |
 | No limit at all, in [K21](../bugs/k21-refusals-below-capacity.md)'s test | Blocks stopped for good. Lanes held 2.2 copies of each order, so that load is above the capacity |
-| My guess that a hot lane was left out of blocks as withholding | A trace of each leader's choice showed that it never was |
+| Our guess that a hot lane was left out of blocks as withholding | A trace of each leader's choice showed that it never was |
 | The cube of the distance from the share, for the overdraft | An account with three times the collateral stayed below its share on 2 of 8 seeds. The square passed those two |
 | Deleting the bound on unexecuted blocks | A quiet lane never fills its window, so a validator that was about to stop voting refused nothing. The bound stays |
 

@@ -122,7 +122,7 @@ They were built differently from the paper design, and need no field in any form
 
 | Feature | Field |
 |---|---|
-| Sub-accounts | `sub_account` in the header. Its account id is `H("tuvalo/sub-account", account || u16)[0:16]`, with 0 for the account itself |
+| Sub-accounts | `sub_account` in the header. Its account id is `H("tuvalo/sub-account", account \|\| u16)[0:16]`, with 0 for the account itself |
 | Transfers | A kind of action, a `TransferEvent` and a note kind, none of which names the other side |
 | Protection | Kinds of action, and a cancel reason and a refusal |
 | Fee tiers | `MarketParameters` and `ChainParameters` keys. `FillEvent::fee` may already be negative |
