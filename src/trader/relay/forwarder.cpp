@@ -7,12 +7,12 @@
 #include <boost/asio/redirect_error.hpp>
 #include <boost/asio/use_awaitable.hpp>
 #include <boost/asio/write.hpp>
-#include <map>
 
 #include "net/http.hpp"
 #include "net/resolver.hpp"
 #include "net/thread.hpp"
 #include "net/websocket_codec.hpp"
+#include "relay/connection_counter.hpp"
 
 namespace tuvalo::relay {
 namespace {
@@ -25,36 +25,22 @@ using net::Tcp;
 constexpr std::string_view path_prefix = "/v1/validators/";
 constexpr size_t copy_buffer_bytes = size_t{16} << 10;
 
-// Empty for loopback.
-std::string get_host_key(const asio::ip::address& address) {
-  if (address.is_v4()) return address.is_loopback() ? "" : address.to_string();
-  const asio::ip::address_v6 v6 = address.to_v6();
-  if (v6.is_v4_mapped()) return get_host_key(asio::ip::make_address_v4(asio::ip::v4_mapped, v6));
-  return v6.is_loopback() ? "" : to_hex(ByteView(v6.to_bytes()).first(8));
-}
-
 // What the connections of one forwarder share, on its thread.
 struct Shared {
   Limits limits;
   AddressCheck is_validator_address;
-  size_t connection_count = 0;
-  std::map<std::string, size_t> host_connection_counts{};
+  ConnectionCounter counter{limits.max_connection_count, limits.max_host_connection_count};
   net::Resolver resolver{};
 };
 
 // Its coroutines keep it alive. A failed socket operation throws, which ends the coroutine and closes both sockets.
 class Tunnel : public std::enable_shared_from_this<Tunnel> {
  public:
-  Tunnel(Shared& shared, Tcp::socket client, std::string host)
-      : shared_(shared), client_(std::move(client)), host_(std::move(host)) {
-    ++shared_.connection_count;
-    ++shared_.host_connection_counts[host_];
-  }
+  // `host` is already counted.
+  Tunnel(Shared& shared, Tcp::socket client, asio::ip::address host)
+      : shared_(shared), client_(std::move(client)), host_(std::move(host)) {}
   Tunnel(const Tunnel&) = delete;
-  ~Tunnel() {
-    --shared_.connection_count;
-    if (--shared_.host_connection_counts[host_] == 0) shared_.host_connection_counts.erase(host_);
-  }
+  ~Tunnel() { shared_.counter.remove_connection(host_); }
 
   void start() {
     set_timeout(shared_.limits.handshake_timeout);
@@ -185,7 +171,7 @@ class Tunnel : public std::enable_shared_from_this<Tunnel> {
 
   Shared& shared_;
   Tcp::socket client_;
-  std::string host_;
+  asio::ip::address host_;
   Tcp::socket validator_{client_.get_executor()};
   asio::steady_timer timeout_timer_{client_.get_executor()};
   asio::steady_timer lookup_timer_{client_.get_executor()};
@@ -213,13 +199,6 @@ class AsioForwarder final : public Forwarder {
   const net::Address& get_address() const override { return address_; }
 
  private:
-  bool has_room(const std::string& host) const {
-    const auto counted = shared_.host_connection_counts.find(host);
-    return shared_.connection_count < shared_.limits.max_connection_count &&
-           (host.empty() || counted == shared_.host_connection_counts.end() ||
-            counted->second < shared_.limits.max_host_connection_count);
-  }
-
   asio::awaitable<void> accept_clients(Tcp::acceptor acceptor) {
     const std::string refusal = net::format_upgrade_refusal(503, "the relay has reached a limit of connections");
     asio::steady_timer retry_timer(context_);
@@ -231,8 +210,8 @@ class AsioForwarder final : public Forwarder {
       if (error) {
         retry_timer.expires_after(net::accept_retry_delay);
         co_await retry_timer.async_wait(use_awaitable);
-      } else if (const std::string host = get_host_key(endpoint.address()); has_room(host)) {
-        std::make_shared<Tunnel>(shared_, std::move(socket), host)->start();
+      } else if (shared_.counter.add_connection(endpoint.address())) {
+        std::make_shared<Tunnel>(shared_, std::move(socket), endpoint.address())->start();
       } else {
         ::send(socket.native_handle(), refusal.data(), refusal.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
       }
