@@ -3,6 +3,8 @@ include(CMakePackageConfigHelpers)
 
 install(TARGETS tuvalo COMPONENT program)
 install(DIRECTORY config deploy DESTINATION share/tuvalo COMPONENT program PATTERN "*_test.yml" EXCLUDE)
+# The trading page, if `make web` has built it.
+install(DIRECTORY build/web/ DESTINATION share/tuvalo/web COMPONENT program OPTIONAL)
 install(DIRECTORY docs/ DESTINATION share/doc/tuvalo COMPONENT program)
 install(FILES LICENSE DESTINATION share/doc/tuvalo RENAME copyright COMPONENT program)
 

@@ -1,5 +1,5 @@
 // Writes the trading page's static files to the directory that the argument names. The SDK must be compiled.
-import { cp, rm } from "node:fs/promises";
+import { cp, readFile, rm, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 
 import { build } from "esbuild";
@@ -8,7 +8,7 @@ const [outputDirectory] = process.argv.slice(2);
 const getSource = (path) => join(import.meta.dirname, path);
 
 await rm(outputDirectory, { recursive: true, force: true });
-await build({
+const { metafile } = await build({
   entryPoints: ["trading/main.ts", "trading/style.css"].map(getSource),
   outdir: outputDirectory,
   bundle: true,
@@ -17,8 +17,18 @@ await build({
   target: "es2023",
   minify: true,
   sourcemap: true,
-  legalComments: "linked",
+  legalComments: "none",
+  metafile: true,
   logLevel: "warning",
 });
 await cp(getSource("trading/index.html"), join(outputDirectory, "index.html"));
 await cp(getSource("common/icon.svg"), join(outputDirectory, "icon.svg"));
+
+// The bundled packages' licences require their text in every copy.
+const packageDirectories = new Set(
+  Object.keys(metafile.inputs).flatMap((path) => /^.*node_modules\/(@[^/]+\/)?[^/]+/.exec(path)?.[0] ?? []),
+);
+const formatLicense = async (directory) =>
+  `${directory.split("node_modules/").at(-1)}\n\n${await readFile(join(directory, "LICENSE"), "utf8")}`;
+const licenses = await Promise.all([...packageDirectories].sort().map(formatLicense));
+await writeFile(join(outputDirectory, "licenses.txt"), [...new Set(licenses)].join("\n"));

@@ -39,7 +39,7 @@ before(async () => {
 });
 after(() => devnet.stop());
 
-test("the .deb holds the program, the unit and the example configuration, and names its libraries", async () => {
+test("the .deb holds the program, the unit, the example configuration and the page, and names its libraries", async () => {
   const deb = await findFile(getPath("packages"), ".deb");
   assert.match(await runProgram("dpkg-deb", ["--field", deb, "Depends"]), /libsecp256k1-1/);
   await runProgram("dpkg-deb", ["--extract", deb, getPath("deb")]);
@@ -48,6 +48,9 @@ test("the .deb holds the program, the unit and the example configuration, and na
     "usr/lib/sysusers.d/tuvalo.conf",
     "usr/share/tuvalo/config/validator.toml",
     "usr/share/tuvalo/config/oracle-feeder.toml",
+    "usr/share/tuvalo/web/index.html",
+    "usr/share/tuvalo/web/main.js",
+    "usr/share/tuvalo/web/licenses.txt",
   ]) {
     await access(getPath("deb", file));
   }
@@ -57,6 +60,7 @@ test("the .deb holds the program, the unit and the example configuration, and na
 test("the tarball runs tuvalo bench with no library of the host but the C library", async () => {
   await unpackArchive(await findFile(getPath("packages"), ".tar.gz"), getPath("tarball"));
   const program = getPath("tarball/bin/tuvalo");
+  await access(getPath("tarball/share/tuvalo/web/index.html"));
   for (const [, name, path] of (await runProgram("ldd", [program])).matchAll(/(\S+) => (\S+)/g)) {
     assert.ok(path.startsWith(getPath("tarball")) || cLibraryPattern.test(name), `${name} resolves to ${path}`);
   }
