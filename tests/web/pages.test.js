@@ -2,14 +2,14 @@
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { once } from "node:events";
-import { writeFile } from "node:fs/promises";
+import { readFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 
 import { runTuvalo, runTuvaloToExit, sourceDirectory, waitUntil } from "../harness/devnet.js";
 import { readStatement } from "../harness/observations.js";
 import { openPage, waitForRow, waitForText } from "./browser_testing.js";
-import { PageDevnet, submitOrder } from "./trading_page_testing.js";
+import { clickButton, PageDevnet, submitOrder } from "./trading_page_testing.js";
 
 const markup = "<img src=x onerror=alert(1)><b>bold</b>";
 const listedMarket = `name = "SOLUSDC"
@@ -31,7 +31,6 @@ before(async () => {
 after(() => cluster?.stop());
 
 const placeCounterpartyOrder = (side) => cluster.runTerminal(1, `order place ${side} 0.02 BTCUSDC --price 100000`);
-const clickButton = (page, name) => page.getByRole("button", { name, exact: true }).click();
 
 async function searchExplorer(explorer, text) {
   await explorer.fill("#search-text", text);
@@ -101,6 +100,8 @@ test("resting and stop orders can be cancelled, and refusals name their cause in
   await waitForText(page, "open-label", "(1)");
   await submitOrder(page, { side: "Sell", type: "market stop", "trigger-price": "95000", size: "0.01" });
   await waitForText(page, "open-label", "(2)");
+  await waitForRow(page, "activity", "Limit", "99,000.0");
+  await waitForRow(page, "activity", "Stop market at 95,000.0");
   for (const remainingCount of [1, 0]) {
     await page.getByRole("button", { name: "Cancel" }).first().click();
     await waitForText(page, "open-label", `(${remainingCount})`);
@@ -137,7 +138,7 @@ test("a double click on Cancel, fast or slow, cancels one order", async () => {
   const page = await cluster.openTrader(0);
   await page.getByRole("radio", { name: "Open orders" }).check();
   await waitForText(page, "open-label", "(2)");
-  await page.locator("#activity tbody tr").first().getByRole("button").click();
+  await page.locator("#activity tr", { hasText: "97,100.0" }).getByRole("button").click();
   await waitForText(page, "open-label", "(1)");
   for (const clickCount of [2, 1]) {
     await page.mouse.down({ clickCount });
@@ -145,7 +146,8 @@ test("a double click on Cancel, fast or slow, cancels one order", async () => {
   }
   await submitOrder(page, { price: "97200", size: "0.001" });
   await waitForText(page, "ticket-message", /^Open/);
-  assert.equal((await cluster.listOpenOrders(0)).length, 2);
+  const prices = (await cluster.listOpenOrders(0)).map(({ price }) => Number(price));
+  assert.deepEqual(prices.sort(), [97_000, 97_200]);
 });
 
 test("an entry carries a take-profit and a stop-loss, of which one ends the other, and a stop can trail", async () => {
@@ -166,6 +168,55 @@ test("an entry carries a take-profit and a stop-loss, of which one ends the othe
   await waitForRow(page, "activity", "Cancelled", "Attached take-profit at 101,000.0");
   await waitForText(page, "open-label", "(0)");
   await cluster.setPrice(0, 1_000_000);
+});
+
+test("a pegged order follows the mark, and an expiry applies to one order", async () => {
+  const page = await cluster.openTrader(0);
+  const pegged = { type: "limit none pegged", size: "0.01", price: "100500" };
+  for (const [offset, cause] of [
+    ["-0.05", "must be a multiple of 0.1"],
+    ["-1e3", "as a number"],
+    ["-999999999", "too large"],
+    ["+600", "beyond the order's limit"],
+  ]) {
+    await submitOrder(page, { ...pegged, "peg-offset": offset });
+    await waitForText(page, "ticket-message", cause);
+  }
+  await page.selectOption("#expiry", "For 1 hour");
+  const minExpiryTimeMs = Date.now() + 3_600_000;
+  await submitOrder(page, { ...pegged, "peg-offset": "-20.5" });
+  const { Type } = await waitForRow(page, "activity", "Open", "100,500.0");
+  assert.match(Type, /^Pegged, offset -20.5, until [\d-]+ [\d:]+$/);
+  const [order] = await cluster.listOpenOrders(0);
+  assert.ok(order.expiry_time_ms >= minExpiryTimeMs && order.expiry_time_ms <= Date.now() + 3_600_000);
+  assert.equal(await page.inputValue("#expiry"), "");
+
+  await cluster.setPrice(0, 1_001_000);
+  await waitForText(page, "market-facts", "100,100.0");
+  await cluster.runTerminal(1, "order place sell 0.01 BTCUSDC --price market");
+  await waitForText(page, "ticket-message", "Filled 0.010 at an average of 100,079.50");
+  await cluster.setPrice(0, 1_000_000);
+});
+
+test("W32: a trade-only key does not replace the saved secret of its account", async () => {
+  const [keyFile, tradeKeyFile] = ["owner.key", "trade.key"].map((name) => join(cluster.devnet.scratchDirectory, name));
+  await cluster.devnet.runCommand("trader-key", "--trader", 1, "--output", keyFile);
+  const { account } = await cluster.runTerminal(1, "balance");
+  await runTuvalo("key", "create-trade-key", "--account", account, "--output", tradeKeyFile);
+  const page = await cluster.openTab(await cluster.createContext());
+  for (const path of [keyFile, tradeKeyFile]) {
+    await page.click("summary");
+    await page.fill("#secret", (await readFile(path, "utf8")).trim());
+    await page.press("#secret", "Enter");
+    await clickButton(page, "Account");
+    await page.fill("#new-password", "a long password");
+    await clickButton(page, "Save");
+    await waitForText(page, "account-message", "Saved");
+    await clickButton(page, "Sign out");
+    await page.locator("#login").waitFor();
+  }
+  const names = await page.locator("#saved-account option").allTextContents();
+  assert.deepEqual(names.sort(), [account, `${account} (trade only)`]);
 });
 
 test("a sub-account gets money by a transfer once it is open, and has its own balance and record", async () => {
@@ -312,4 +363,7 @@ test("W22: orders that the page has not read are not shown as none", async () =>
   await page.getByRole("radio", { name: "Open orders" }).check();
   await waitForText(page, "activity", "has not been read yet");
   await waitForText(page, "open-label", "(?)");
+  await waitForText(page, "positions", "has not been read yet");
+  await page.getByRole("radio", { name: "Statement" }).check();
+  await waitForText(page, "activity", "Reading the statement");
 });

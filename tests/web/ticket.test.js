@@ -143,7 +143,48 @@ test("an order that the browser cannot store is never sent", async () => {
   });
   await page.click("#submit-order");
   await waitForText(page, "action-notices", "had no effect, and never will");
+  await waitForText(page, "action-notices", "The browser cannot store data");
   assert.equal(await countOpenOrders(98_600), 0);
+});
+
+test("W31: a damaged record is replaced, and the page says so and lists the open orders", async () => {
+  await cluster.runTerminal(0, "order place buy 0.01 BTCUSDC --price 98650");
+  const page = await cluster.openTrader(0);
+  await waitForAccount(page);
+  await page.evaluate(() => {
+    const { put } = IDBObjectStore.prototype;
+    IDBObjectStore.prototype.put = function (record, key) {
+      this.transaction.addEventListener("complete", () => (window.isRecordDamaged = true));
+      return put.call(this, { ...record, actions: null }, key);
+    };
+  });
+  await waitUntil("the record is written", () => page.evaluate(() => window.isRecordDamaged));
+  await page.reload();
+  await waitForText(page, "action-notices", "was damaged");
+  await page.getByRole("radio", { name: "Open orders" }).check();
+  await waitForRow(page, "activity", "98,650.0");
+});
+
+test("a stop that is sent into a halt has no outcome, and its drop gets a notice", async () => {
+  const page = await cluster.openTrader(0);
+  await page.getByRole("radio", { name: "Open orders" }).check();
+  await waitForAccount(page);
+  await path.cutAtBundle(() => submitOrder(page, { ...stop, "trigger-price": "94000" }));
+  cluster.signalValidators("SIGSTOP", 2);
+  try {
+    await waitForText(page, "banner", "No new blocks");
+    const haltTimeMs = Date.now();
+    await waitUntil("the order's expiry time has passed", () => Date.now() > haltTimeMs + 6000);
+    path.deliverHeldBundle();
+    path.restore();
+    await waitForText(page, "action-notices", /trigger 94,000.0\) has no outcome yet/);
+    assert.equal((await waitForRow(page, "activity", "Stop market at 94,000.0")).Status, "No outcome yet");
+  } finally {
+    cluster.signalValidators("SIGCONT", 2);
+  }
+  await waitForText(page, "action-notices", /94,000.0\) (had no effect|was refused. It arrived too late)/);
+  await waitForText(page, "ticket-message", /^(Not executed|Refused)/);
+  assert.ok((await cluster.listOpenOrders(0)).every((order) => Number(order.trigger_price) !== 94_000));
 });
 
 test("W25: a cancel that is lost in a halt keeps its notice through a reload, and reports its failure", async () => {
@@ -165,6 +206,7 @@ test("W25: a cancel that is lost in a halt keeps its notice through a reload, an
   await waitForText(page, "chain-state", "Live");
   await page.click("#action-notices [data-action=cancel]");
   await waitUntil("the order is cancelled", async () => (await countOpenOrders(98_400)) === 0);
+  await page.locator("#action-notices", { hasText: "had no effect" }).waitFor({ state: "hidden" });
 });
 
 test("a change of leverage and a withdrawal whose replies are lost keep their notices through a reload", async () => {
@@ -223,6 +265,7 @@ test("a close that fills in part says so, and its retry stays reduce-only", asyn
   await page.click("#submit-order");
   await waitForText(page, "ticket-message", /^Cancelled, partly filled 0.040 of 0.100 at an average of 99,900.00/);
   await cluster.runTerminal(1, "order place buy 0.1 BTCUSDC --price 99900");
+  assert.ok(await page.isChecked("#reduce-only"));
   await submitOrder(page, { side: "Sell", type: "market", size: "0.1" });
   await waitForText(page, "ticket-message", /0.060/);
   await waitForText(page, "positions", "No open positions");
@@ -230,13 +273,21 @@ test("a close that fills in part says so, and its retry stays reduce-only", asyn
 
 test("after an absence longer than validators keep updates, the page claims no outcome, and trades again", async () => {
   const page = await cluster.openTrader(2);
+  await submitOrder(page, { price: "99950", size: "0.02" });
+  await waitForText(page, "ticket-message", /^Open/);
   await loseOrderReply(page, { price: "98700", size: "0.01" });
-  await waitUntil("the order is open", async () => (await cluster.listOpenOrders(2)).length > 0);
+  await waitUntil("the order is open", async () => (await cluster.listOpenOrders(2)).length > 1);
   await page.reload();
+  await cluster.runTerminal(0, "order place sell 0.01 BTCUSDC --price 99950");
   await cluster.pruneUpdates();
   path.restore();
   await waitForText(page, "action-notices", "is too old to trace");
+  await waitForText(page, "open-label", "(2)");
+  // W30: one of its two fills was skipped.
+  await cluster.runTerminal(0, "order place sell 0.01 BTCUSDC --price 99950");
   await waitForText(page, "open-label", "(1)");
+  const { Status, Filled, Fee } = await waitForRow(page, "activity", "99,950.0");
+  assert.deepEqual([Status, Filled, Fee], ["Unknown", "?", "?"]);
   await submitOrder(page, { price: "98800", size: "0.01" });
   await waitForText(page, "open-label", "(2)");
 });

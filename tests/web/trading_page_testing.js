@@ -11,7 +11,7 @@ import { foundry } from "viem/chains";
 import { writeKeyFile } from "../../sdk/typescript/test/support.js";
 import { GatewayDevnet } from "../gateway/gateway_devnet.js";
 import { sourceDirectory, waitUntil } from "../harness/devnet.js";
-import { createContext, openTab, waitForText } from "./browser_testing.js";
+import { createContext, openTab, waitForRow, waitForText } from "./browser_testing.js";
 
 process.env.TUVALO_CONTRACTS_DIRECTORY = join(sourceDirectory, "build/contracts");
 process.env.TUVALO_PAGE_DIRECTORY = join(sourceDirectory, "build/web");
@@ -208,4 +208,28 @@ export async function submitOrder(page, fields) {
     return page.isEnabled("#submit-order");
   });
   await page.click("#submit-order");
+}
+
+export const clickButton = (page, name) => page.getByRole("button", { name, exact: true }).click();
+
+export async function connectAndMint(page) {
+  await clickButton(page, "Connect Test wallet");
+  await clickButton(page, "Deposit or withdraw");
+  await clickButton(page, "Get test tokens");
+  await waitForText(page, "deposit-message", "has received");
+}
+
+export async function sendDeposit(page, amount) {
+  await page.fill("#deposit-amount", amount);
+  await clickButton(page, "Deposit");
+}
+
+/** For a withdrawal that no bridge relays, and so needs its checkpoint too. */
+export async function redeemWithdrawal(page) {
+  for (const step of ["waiting to be submitted", "ready to be paid"]) {
+    await waitForText(page, "transfer-list", step);
+    await waitUntil("the last transaction has ended", async () => (await page.textContent("#deposit-message")) === "");
+    await clickButton(page, "Redeem");
+  }
+  await waitForRow(page, "transfer-list", "Withdrawal", "Paid");
 }

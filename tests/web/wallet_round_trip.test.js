@@ -14,7 +14,14 @@ import { parseSiweMessage } from "viem/siwe";
 
 import { waitUntil } from "../harness/devnet.js";
 import { waitForRow, waitForText } from "./browser_testing.js";
-import { fillTicket, PageDevnet } from "./trading_page_testing.js";
+import {
+  clickButton,
+  connectAndMint,
+  fillTicket,
+  PageDevnet,
+  redeemWithdrawal,
+  sendDeposit,
+} from "./trading_page_testing.js";
 
 let cluster;
 
@@ -23,21 +30,8 @@ before(async () => {
 });
 after(() => cluster?.stop());
 
-const clickButton = (page, name) => page.getByRole("button", { name, exact: true }).click();
 const readPhrase = async (page) => (await page.locator("#phrase li").allTextContents()).join(" ");
 const readStorage = (page) => page.evaluate(() => JSON.stringify(localStorage));
-
-async function connectAndMint(page) {
-  await clickButton(page, "Connect Test wallet");
-  await clickButton(page, "Deposit or withdraw");
-  await clickButton(page, "Get test tokens");
-  await waitForText(page, "deposit-message", "has received");
-}
-
-async function sendDeposit(page, amount) {
-  await page.fill("#deposit-amount", amount);
-  await clickButton(page, "Deposit");
-}
 
 async function reloadTransfers(page) {
   await page.reload();
@@ -151,12 +145,7 @@ test("a deposit is tracked without its hash, a declined one is not, and a small 
   }
   await page.fill("#withdrawal-destination", wallet.account.address);
   await clickButton(page, "Withdraw");
-  for (const step of ["waiting to be submitted", "ready to be paid"]) {
-    await waitForText(page, "transfer-list", step);
-    await waitUntil("the last transaction has ended", async () => (await page.textContent("#deposit-message")) === "");
-    await clickButton(page, "Redeem");
-  }
-  await waitForRow(page, "transfer-list", "Withdrawal", "Paid");
+  await redeemWithdrawal(page);
   assert.equal(await wallet.readTokenBalance(), 9_951_000_000n);
 });
 
@@ -255,7 +244,7 @@ test("on a chain that takes no empty account, the first deposit opens it", async
   await sendDeposit(page, "20");
   await waitForRow(page, "transfer-list", "Deposit", "20.00", "Credited");
   await waitForText(page, "account", /^Equity20.00/);
-  assert.equal(await page.locator("#transfer-list tbody tr").count(), 1);
+  await waitUntil("the deposit has one row", async () => (await page.locator("#transfer-list tbody tr").count()) === 1);
 });
 
 test("the page refuses a chain other than the pinned one, and a mistyped configuration", async () => {

@@ -89,7 +89,7 @@ async function derivePasswordKey(password: string, salt: BufferSource): Promise<
   return crypto.subtle.deriveKey(derivation, material, { name: "AES-GCM", length: 256 }, false, ["encrypt", "decrypt"]);
 }
 
-/** The secrets and backup marks of one chain. Accounts are named by their ids' text. */
+/** The secrets and backup marks of one chain. `account` is a secret's name, which starts with its account's id. */
 export class SecretStore {
   constructor(private readonly chainId: string) {}
 

@@ -48,8 +48,9 @@ export interface Deposit {
   readonly kind: "deposit";
   readonly timeMs: number;
   readonly amount: bigint;
-  state: "signing" | "sent" | "included" | "final" | "credited" | "failed" | "untracked";
-  /** The EVM chain's height before the wallet was asked. */
+  /** In the state "missing", the wallet may have sent it, and its node knows no such transaction. */
+  state: "signing" | "sent" | "missing" | "included" | "final" | "credited" | "failed" | "untracked";
+  /** The EVM chain's height before the wallet was asked. A credit that matches no deposit of this browser has none. */
   readonly firstBlock?: bigint;
   transactionHash?: Hex;
 }
@@ -86,6 +87,18 @@ export interface AccountRecord {
 
 export const createRecord = (): AccountRecord => ({ isRegistered: false, actions: [], orders: [], transfers: [] });
 
+export function isRecord(value: unknown): value is AccountRecord {
+  const { resumeHeight = 0n, actions, orders, transfers } = Object(value) as Record<string, unknown>;
+  const isRowList = (rows: unknown, field: string) =>
+    Array.isArray(rows) && rows.every((row) => Object.hasOwn(Object(row) as object, field));
+  return (
+    typeof resumeHeight === "bigint" &&
+    isRowList(actions, "lastHeight") &&
+    isRowList(orders, "terms") &&
+    isRowList(transfers, "amount")
+  );
+}
+
 export const isPending = ({ state }: OrderRecord): boolean => state === "sent" || state === "preconfirmed";
 
 export function isInProgress(transfer: TransferRecord): boolean {
@@ -119,14 +132,28 @@ export function resolveAction(record: AccountRecord, action: ActionRecord, outco
   else if (outcome.refusal !== undefined) [order.state, order.reason] = ["refused", outcome.refusal];
 }
 
+/**
+ * A credit names only its amount. So it belongs to an earlier deposit of that amount only once that deposit's log has
+ * been seen, and has a row of its own until then.
+ */
+export function matchCredits({ transfers }: AccountRecord): void {
+  for (const deposit of [...transfers]) {
+    if (deposit.kind !== "deposit" || (deposit.state !== "included" && deposit.state !== "final")) continue;
+    const depositIndex = transfers.indexOf(deposit);
+    const creditIndex = transfers.findIndex(
+      (row, index) =>
+        index > depositIndex && row.kind === "deposit" && row.firstBlock === undefined && row.amount === deposit.amount,
+    );
+    if (creditIndex < 0) continue;
+    deposit.state = "credited";
+    transfers.splice(creditIndex, 1);
+  }
+}
+
 function applyEvent(record: AccountRecord, event: TradingEvent, timeMs: number): void {
   if (event.kind === "deposit") {
-    const deposit = record.transfers.find(
-      (transfer): transfer is Deposit =>
-        transfer.kind === "deposit" && transfer.amount === event.amount && isInProgress(transfer),
-    );
-    if (deposit) deposit.state = "credited";
-    else record.transfers.push({ kind: "deposit", timeMs, amount: event.amount, state: "credited" });
+    record.transfers.push({ kind: "deposit", timeMs, amount: event.amount, state: "credited" });
+    matchCredits(record);
   }
   if (event.kind === "transfer") record.transfers.push({ ...event, timeMs });
   if (event.kind === "orderAccepted") {
@@ -134,7 +161,8 @@ function applyEvent(record: AccountRecord, event: TradingEvent, timeMs: number):
     [order.terms, order.state, order.reason] = [event.order, "open", undefined];
   }
   const order = "clientOrderId" in event ? findOrder(record, event.clientOrderId) : undefined;
-  if (order === undefined) return;
+  // The totals of an order whose earlier fills may have been skipped would be too low.
+  if (order === undefined || order.state === "unknown") return;
   if (event.kind === "orderModified")
     order.terms = { ...order.terms, price: event.price, size: order.filledSize + event.remainingSize };
   if (event.kind === "orderCancelled") [order.state, order.reason] = ["cancelled", event.refusal ?? event.reason];
@@ -142,7 +170,7 @@ function applyEvent(record: AccountRecord, event: TradingEvent, timeMs: number):
     order.filledSize += event.size;
     order.filledTickLots += event.price * event.size;
     order.fee += event.fee;
-    if (event.remainingSize === 0n && order.state !== "unknown") order.state = "filled";
+    if (event.remainingSize === 0n) order.state = "filled";
   }
 }
 
@@ -156,10 +184,18 @@ export function applyUpdate(record: AccountRecord, update: AccountUpdate, timeMs
     if (action) resolveAction(record, action, { state: "saved", refusal: refusal?.reason });
   }
   for (const event of update.events) applyEvent(record, event, timeMs);
-  for (const { id, amount, destination } of update.withdrawals) {
-    const fields = { id: bytesToHex(id), destination: bytesToHex(destination) };
-    record.transfers.push({ kind: "withdrawal", timeMs, amount, ...fields, isPaid: false });
-  }
+  for (const withdrawal of update.withdrawals) addWithdrawal(record, withdrawal, timeMs);
+}
+
+/** Does nothing if the record has it. */
+export function addWithdrawal(
+  { transfers }: AccountRecord,
+  { id, amount, destination }: AccountUpdate["withdrawals"][number],
+  timeMs: number,
+): void {
+  const fields = { id: bytesToHex(id), destination: bytesToHex(destination) };
+  if (!transfers.some((row) => row.kind === "withdrawal" && row.id === fields.id))
+    transfers.push({ kind: "withdrawal", timeMs, amount, ...fields, isPaid: false });
 }
 
 /** Every update up to `deliveredHeight` has been applied, so an action that has expired by then never executed. */

@@ -9,7 +9,7 @@ import type { Deposit, Withdrawal } from "./account_record.js";
 import type { AccountSession } from "./account_session.js";
 import type { Config } from "./config.js";
 import { formatExactUsd } from "./figures.js";
-import { isRejection } from "./wallet.js";
+import { isUnsentError } from "./wallet.js";
 import type { EvmClient, Wallet } from "./wallet.js";
 
 const minDeposit = 1_000_000n;
@@ -20,6 +20,8 @@ const abi = viem.parseAbi([
   "function token() view returns (address)",
   "function tuvaloChainId() view returns (bytes32)",
   "function isLocked() view returns (bool)",
+  "function holdEndTime() view returns (uint64)",
+  "function relayFee() view returns (uint64)",
   "function paidAmounts(bytes32 leaf) view returns (uint256)",
   "function deposit(string accountId, uint64 amount)",
   "event Deposited(uint64 indexed id, uint8 target, bytes16 account, uint64 amount)",
@@ -35,6 +37,14 @@ export interface WithdrawalReport {
   readonly state: string;
   readonly payout_time_s: number | null;
   readonly call_data: Hex | null;
+  readonly paid_micro_usd: number;
+  readonly has_failed_transfer: boolean;
+}
+
+export interface BridgeStatus {
+  readonly relayFee: bigint | undefined;
+  readonly isLocked: boolean;
+  readonly isHeld: boolean;
 }
 
 export const getRecipient = ({ destination }: Withdrawal): Address => viem.getAddress(`0x${destination.slice(-40)}`);
@@ -78,33 +88,37 @@ export class BridgeContract {
     const firstBlock = (await client.getBlockNumber()) + 1n;
     const deposit: Deposit = { kind: "deposit", timeMs: Date.now(), amount, state: "signing", firstBlock };
     session.record.transfers.push(deposit);
-    await session.store.saveRecord();
-    report("Step 2 of 2: confirm the deposit in your wallet.");
+    let isRequested = false;
     try {
-      deposit.transactionHash = await client.writeContract(request);
-      if (deposit.state === "signing") deposit.state = "sent";
+      await session.store.saveRecord();
+      report("Step 2 of 2: confirm the deposit in your wallet.");
+      isRequested = true;
+      const hash = await client.writeContract(request);
+      if (deposit.state === "signing") [deposit.state, deposit.transactionHash] = ["sent", hash];
     } catch (error) {
-      // After any other error, the wallet may have sent it.
-      if (isRejection(error)) session.record.transfers = session.record.transfers.filter((other) => other !== deposit);
+      if (!isRequested || isUnsentError(error))
+        session.record.transfers = session.record.transfers.filter((other) => other !== deposit);
+      else if (deposit.state === "signing") deposit.state = "missing";
       throw error;
     } finally {
       session.publishChange();
     }
   }
 
-  /** Only the chain's own update marks a deposit as credited. */
+  /** Only the contract's log shows that a deposit is included, and only the chain's update that it is credited. */
   async readDepositProgress(client: EvmClient, session: AccountSession, deposit: Deposit): Promise<Partial<Deposit>> {
     const hash = deposit.transactionHash;
     const receipt = hash && (await client.getTransactionReceipt({ hash }).catch(() => undefined));
-    if (receipt?.status === "reverted") return { state: "failed" };
     // A reload can lose the hash, and a wallet can replace the transaction with a faster one.
-    const inclusion = receipt ?? (await this.findDepositLog(client, session, deposit));
-    if (inclusion === undefined) return hash ? { state: "sent" } : {};
-    const { number: finalBlock } = await client.getBlock({ blockTag: "finalized" });
-    return {
-      state: inclusion.blockNumber <= finalBlock ? "final" : "included",
-      transactionHash: inclusion.transactionHash,
-    };
+    const logs = receipt?.logs ?? (await this.readLogs(client, deposit.firstBlock ?? 0n));
+    const log = this.findDepositLog(logs, session, deposit);
+    if (log !== undefined) {
+      const { number: finalBlock } = await client.getBlock({ blockTag: "finalized" });
+      return { state: log.blockNumber <= finalBlock ? "final" : "included", transactionHash: log.transactionHash };
+    }
+    if (receipt) return { state: "failed" };
+    if (hash === undefined) return {};
+    return { state: (await client.getTransaction({ hash }).catch(() => undefined)) ? "sent" : "missing" };
   }
 
   async isPaid(client: EvmClient, { id, amount, destination }: Withdrawal): Promise<boolean> {
@@ -125,9 +139,26 @@ export class BridgeContract {
     return this.fetchFromBridge(`/v1/withdrawals/${id.slice(2)}`);
   }
 
-  async fetchRelayFee(): Promise<bigint | undefined> {
-    const status = await this.fetchFromBridge<{ relay_fee_micro_usd?: number }>("/v1/status");
-    return Number.isSafeInteger(status?.relay_fee_micro_usd) ? BigInt(status?.relay_fee_micro_usd ?? 0) : undefined;
+  async readStatus(client: EvmClient): Promise<BridgeStatus> {
+    const [relayFee, isLocked, holdEndTime, { timestamp }] = await Promise.all([
+      client.readContract({ ...this.contract, functionName: "relayFee" }),
+      client.readContract({ ...this.contract, functionName: "isLocked" }),
+      client.readContract({ ...this.contract, functionName: "holdEndTime" }),
+      client.getBlock(),
+    ]);
+    return { relayFee, isLocked, isHeld: timestamp < holdEndTime };
+  }
+
+  /** What a bridge says, for a trader whose wallet cannot read the contract. */
+  async fetchStatus(): Promise<BridgeStatus | undefined> {
+    const status = await this.fetchFromBridge<Record<string, unknown> | null>("/v1/status");
+    if (!status) return undefined;
+    const fee = status.relay_fee_micro_usd as number;
+    return {
+      relayFee: Number.isSafeInteger(fee) && fee >= 0 ? BigInt(fee) : undefined,
+      isLocked: status.is_locked === true,
+      isHeld: status.is_held === true,
+    };
   }
 
   /** A dishonest bridge can only waste gas, because neither allowed call takes tokens from its sender. */
@@ -154,22 +185,31 @@ export class BridgeContract {
   private async readToken(client: EvmClient): Promise<Address> {
     const chainId = await client.readContract({ ...this.contract, functionName: "tuvaloChainId" });
     if (chainId !== `0x${this.config.chainId}`) throw new Error("The page's bridge contract belongs to another chain.");
-    return client.readContract({ ...this.contract, functionName: "token" });
+    const token = await client.readContract({ ...this.contract, functionName: "token" });
+    if (!viem.isAddressEqual(token, this.config.bridge.token))
+      throw new Error("The page's bridge contract holds another token.");
+    return token;
   }
 
-  private async findDepositLog(client: EvmClient, { keys, record }: AccountSession, deposit: Deposit) {
-    if ((deposit.firstBlock ?? 0n) > (await client.getBlockNumber())) return undefined;
-    const filter = { ...this.contract, eventName: "Deposited", fromBlock: deposit.firstBlock, strict: true } as const;
+  private async readLogs(client: EvmClient, fromBlock: bigint): Promise<viem.Log[]> {
+    if (fromBlock > (await client.getBlockNumber())) return [];
+    return client.getContractEvents({ ...this.contract, eventName: "Deposited", fromBlock });
+  }
+
+  private findDepositLog(logs: viem.Log[], { keys, record }: AccountSession, deposit: Deposit) {
     const claimedHashes = record.transfers.map(
       (other) => other.kind === "deposit" && other !== deposit && other.transactionHash,
     );
-    return (await client.getContractEvents(filter)).find(
-      ({ args, transactionHash }) =>
-        args.target === accountTarget &&
-        args.account === viem.bytesToHex(keys.accountId) &&
-        args.amount === deposit.amount &&
-        !claimedHashes.includes(transactionHash),
-    );
+    return viem
+      .parseEventLogs({ abi, eventName: "Deposited", logs })
+      .find(
+        ({ address, args, transactionHash }) =>
+          viem.isAddressEqual(address, this.contract.address) &&
+          args.target === accountTarget &&
+          args.account === viem.bytesToHex(keys.accountId) &&
+          args.amount === deposit.amount &&
+          (transactionHash === deposit.transactionHash || !claimedHashes.includes(transactionHash)),
+      );
   }
 
   /** Each request goes to a random bridge, so one that is down or dishonest cannot hide a withdrawal's progress. */
@@ -181,6 +221,13 @@ export class BridgeContract {
 }
 
 async function confirmTransaction(client: EvmClient, sent: Promise<Hex>): Promise<void> {
-  const { status } = await client.waitForTransactionReceipt({ hash: await sent });
+  const replacementReasons: string[] = [];
+  const { status } = await client.waitForTransactionReceipt({
+    hash: await sent,
+    onReplaced: ({ reason }) => replacementReasons.push(reason),
+  });
+  // The receipt is then that of the replacement.
+  if (replacementReasons.some((reason) => reason !== "repriced"))
+    throw new Error("Your wallet cancelled the transaction.");
   if (status !== "success") throw new Error("The transaction failed.");
 }

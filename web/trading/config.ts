@@ -5,6 +5,7 @@ import type { Address } from "viem";
 export interface BridgeConfig {
   readonly evmChainId: number;
   readonly contract: Address;
+  readonly token: Address;
   readonly urls: readonly string[];
   /** The EVM node of a devnet, which gives gas to any address. */
   readonly devnetRpcUrl?: string;
@@ -24,6 +25,7 @@ const matches = (pattern: RegExp) => (value: unknown) => typeof value === "strin
 const listOf = (check: Checks[string]) => (value: unknown) =>
   Array.isArray(value) && value.length > 0 && value.every(check);
 const optional = (check: Checks[string]) => (value: unknown) => value === undefined || check(value);
+const isAddressText = (value: unknown) => typeof value === "string" && isAddress(value);
 const isHttpUrl = matches(/^https?:\/\/.*[^/]$/);
 
 function checkFields(value: unknown, checks: Checks, prefix = ""): true {
@@ -38,7 +40,8 @@ function checkFields(value: unknown, checks: Checks, prefix = ""): true {
 
 const bridgeChecks: Checks = {
   evmChainId: Number.isSafeInteger,
-  contract: (value) => typeof value === "string" && isAddress(value),
+  contract: isAddressText,
+  token: isAddressText,
   urls: listOf(isHttpUrl),
   devnetRpcUrl: optional(isHttpUrl),
 };

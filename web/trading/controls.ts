@@ -18,17 +18,23 @@ export function setFieldUsed(id: string, isUsed: boolean): void {
   getInput(id).closest("label")?.toggleAttribute("hidden", !isUsed);
 }
 
-/** Returns the field's value as a count of `unit` above zero. A value off the grid is refused, never rounded. */
-export function readCount(id: string, name: string, unit: Decimal = microUsd): bigint {
-  const text = getValue(id).replace(/^\./, "0.");
-  if (!/^\d+(\.\d+)?$/.test(text)) throw new Error(`Enter the ${name} as a number, such as 12.5, with no commas.`);
-  let count;
+/** Returns the field's value as a count of `unit`. A value off the grid is refused, never rounded. */
+export function readSignedCount(id: string, name: string, unit: Decimal): bigint {
+  const text = getValue(id)
+    .replace(/^\+(?!-)/, "")
+    .replace(/(?<=^-?)\./, "0.");
+  if (!/^-?\d+(\.\d+)?$/.test(text)) throw new Error(`Enter the ${name} as a number, such as 12.5, with no commas.`);
   try {
-    count = parseUnits(text, unit);
+    return parseUnits(text, unit);
   } catch (cause) {
     throw new Error(`The ${name} must be a multiple of ${formatCount(1n, unit)}.`, { cause });
   }
-  if (count === 0n || count > maxCount) throw new Error(`The ${name} is too ${count === 0n ? "small" : "large"}.`);
+}
+
+/** As `readSignedCount`, for a value above zero. */
+export function readCount(id: string, name: string, unit: Decimal = microUsd): bigint {
+  const count = readSignedCount(id, name, unit);
+  if (count <= 0n || count > maxCount) throw new Error(`The ${name} is too ${count <= 0n ? "small" : "large"}.`);
   return count;
 }
 

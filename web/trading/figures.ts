@@ -2,7 +2,7 @@
 import { formatUnits, microUsd } from "@tuvalo/sdk";
 import type { AccountSnapshot, Decimal, MarketParameters, MarketsSnapshot } from "@tuvalo/sdk";
 
-import { formatDecimal, formatName } from "../common/format.js";
+import { formatDateTime, formatDecimal, formatName } from "../common/format.js";
 
 export type Market = MarketsSnapshot["markets"][number];
 export type Position = AccountSnapshot["positions"][number];
@@ -24,9 +24,11 @@ export type OrderTerms = Pick<
   | "takeProfitPrice"
   | "stopLossPrice"
   | "pegOffset"
+  | "expiryTimeMs"
   | "isAttached"
 >;
 
+const maxDateMs = 253_402_300_799_000n; // The end of the year 9999.
 const bpsPerUnit = 10_000n;
 const ppmPerUnit = 1_000_000n;
 
@@ -63,11 +65,26 @@ export function formatOrderType({ type, trigger, trailingBps = 0, pegOffset, isA
   return formatName(isAttached ? `attached ${name}` : `${name} ${type}`);
 }
 
+/** Each option follows a comma. */
+export function formatOptions(terms: OrderTerms, { tick }: MarketParameters): string {
+  const { pegOffset, expiryTimeMs = 0n, reduceOnly, isAttached } = terms;
+  const options = [];
+  if (pegOffset !== undefined) options.push(`offset ${pegOffset > 0n ? "+" : ""}${formatCount(pegOffset, tick)}`);
+  if (reduceOnly && !isAttached) options.push("reduce only");
+  if (expiryTimeMs > 0n && expiryTimeMs <= maxDateMs) options.push(`until ${formatDateTime(Number(expiryTimeMs))}`);
+  return options.map((option) => `, ${option}`).join("");
+}
+
+/** A pegged order's `price` is only its limit. */
+export function getRestingPrice({ price, pegOffset }: OrderTerms, { oraclePrice }: Market): bigint {
+  return pegOffset === undefined ? price : oraclePrice + pegOffset;
+}
+
 export function formatTerms(terms: OrderTerms, parameters: MarketParameters): string {
   const price = terms.type === "limit" ? ` at ${formatPrice(terms.price, parameters)}` : "";
   const trigger = terms.triggerPrice === 0n ? "" : `, trigger ${formatPrice(terms.triggerPrice, parameters)}`;
   const size = `${formatSize(terms.size, parameters)} ${parameters.name}`;
-  return `${formatOrderType(terms)} ${terms.side} ${size}${price}${trigger}${terms.reduceOnly ? ", reduce only" : ""}`;
+  return `${formatOrderType(terms)} ${terms.side} ${size}${price}${trigger}${formatOptions(terms, parameters)}`;
 }
 
 /** A market order's limit follows the mark at its execution, so this assumes the present mark, or the trigger price. */

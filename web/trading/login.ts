@@ -9,7 +9,12 @@ import { getDialog, getValue, readInteger, runTask } from "./controls.js";
 import { chooseWallet, connectWallet, listProviders } from "./wallet.js";
 
 const checkedWordCount = 3;
-const getAccount = (secret: string) => formatAccountId(openSecret(secret).accountId);
+
+/** A trade-only key has a name of its own, so that it never replaces the account's saved phrase or counts as its backup. */
+function getSecretName(secret: string): string {
+  const keys = openSecret(secret);
+  return formatAccountId(keys.accountId) + ("viewerKey" in keys ? "" : " (trade only)");
+}
 
 let backup: { words: string[]; indexes: number[]; onConfirmed: () => void } | undefined;
 
@@ -72,7 +77,7 @@ export async function waitForSecret(config: Config, secrets: SecretStore): Promi
   getElement("login").hidden = false;
   const secret = await new Promise<string>((resolve) => {
     const openWithBackup = (backedUp: string) => {
-      secrets.recordBackup(getAccount(backedUp));
+      secrets.recordBackup(getSecretName(backedUp));
       resolve(backedUp);
     };
     onAction("connect", ({ name }) =>
@@ -100,7 +105,7 @@ export async function waitForSecret(config: Config, secrets: SecretStore): Promi
 }
 
 export function initializeAccountSettings(secrets: SecretStore, secret: string): void {
-  const account = getAccount(secret);
+  const account = getSecretName(secret);
   const subAccountIndex = secrets.getSubAccountIndex();
   const render = () => {
     getElement("backup-notice").hidden = secrets.hasBackup(account);

@@ -8,6 +8,10 @@ import { describeReason } from "./refusals.js";
 
 type Content = Node | string;
 
+const damagedRecordText =
+  "This browser's record of your orders and transfers was damaged, and starts anew. Check your positions and statement.";
+const writeFailureText = "The browser cannot store data, so the page sends nothing. Free some disk space, or reload.";
+
 const badges: Record<OrderRecord["state"], [label: string, className: string]> = {
   sent: ["Sent", "muted"],
   preconfirmed: ["Pre-confirmed", "warning"],
@@ -33,7 +37,7 @@ function describeOrder(session: AccountSession, order: OrderRecord): Content[] {
   const { terms, filledSize, filledTickLots, fee } = order;
   const parameters = session.markets.at(terms.market)?.parameters;
   let fills = "";
-  if (parameters && filledSize > 0n) {
+  if (parameters && filledSize > 0n && order.state !== "unknown") {
     const whole = filledSize < terms.size ? ` of ${formatSize(terms.size, parameters)}` : "";
     const price = formatAveragePrice(filledTickLots, filledSize, parameters);
     fills = ` ${formatSize(filledSize, parameters)}${whole} at an average of ${price}, fee ${formatExactUsd(fee)} USD.`;
@@ -102,6 +106,9 @@ export function renderNotices(session: AccountSession): void {
     return notice;
   };
   const notices = session.record.actions.filter(({ hasNotice }) => hasNotice).map(createNotice);
+  const { wasDamaged, hasWriteFailure } = session.store;
+  if (wasDamaged) notices.push(createElement("p", {}, damagedRecordText));
+  if (hasWriteFailure) notices.push(createElement("p", {}, writeFailureText));
   getElement("action-notices").hidden = notices.length === 0;
   setContent("action-notices", ...notices);
 }

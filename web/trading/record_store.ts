@@ -1,6 +1,5 @@
 // An account's record in IndexedDB. One tab at a time holds it, so no tab can miss an action of another.
-import { createRecord } from "./account_record.js";
-import type { AccountRecord } from "./account_record.js";
+import { createRecord, isRecord } from "./account_record.js";
 
 const tableName = "record";
 
@@ -33,6 +32,10 @@ export class RecordStore {
   record = createRecord();
   /** Another tab has the record now, and this one may no longer write it. */
   isReleased = false;
+  /** The stored record was unreadable, and an empty one has replaced it. */
+  wasDamaged = false;
+  /** The last write failed, so no action can be sent. */
+  hasWriteFailure = false;
   onRelease = (): void => {};
   private database: IDBDatabase | undefined;
   private lastWrite: Promise<unknown> = Promise.resolve();
@@ -50,7 +53,8 @@ export class RecordStore {
     request.onupgradeneeded = () => request.result.createObjectStore(tableName);
     store.database = await waitForRequest(request);
     const stored: unknown = await waitForRequest(store.database.transaction(tableName).objectStore(tableName).get(0));
-    if (stored !== undefined) store.record = stored as AccountRecord;
+    if (isRecord(stored)) store.record = stored;
+    else store.wasDamaged = stored !== undefined;
     return store;
   }
 
@@ -59,7 +63,10 @@ export class RecordStore {
     if (this.isReleased) return Promise.reject(new Error("The account is open in another tab."));
     if (this.nextWrite === undefined) {
       this.nextWrite = this.lastWrite.then(() => this.writeRecord());
-      this.lastWrite = this.nextWrite.catch(() => {});
+      this.lastWrite = this.nextWrite.then(
+        () => (this.hasWriteFailure = false),
+        () => (this.hasWriteFailure = true),
+      );
     }
     return this.nextWrite;
   }

@@ -6,11 +6,20 @@ import { bytesToHex } from "viem";
 import { createElement, createHash, createSpan, onAction, setContent, setTable } from "../common/dom.js";
 import type { Column } from "../common/dom.js";
 import { formatDateTime, formatDecimal, formatName, getErrorMessage } from "../common/format.js";
-import { maxRowCount } from "./account_record.js";
+import { addWithdrawal, maxRowCount } from "./account_record.js";
 import type { AccountSession } from "./account_session.js";
+import { getDialog } from "./controls.js";
 import { formatExactUsd, formatPrice, formatSize, formatUsd } from "./figures.js";
 import { formatStatementCsv, getEntryKind } from "./statement_csv.js";
 import { createProfit, createSide } from "./tables.js";
+
+/** The statement has each withdrawal's id, so one that this browser has not seen can be followed and redeemed. */
+function createKind(entry: StatementEntry): HTMLElement | string {
+  const name = formatName(getEntryKind(entry));
+  if (entry.kind !== "withdrawal") return name;
+  const attributes = { "data-action": "track", "data-id": bytesToHex(entry.withdrawalId), title: "Show its progress" };
+  return createElement("button", { class: "link", ...attributes }, name);
+}
 
 const createLink = (action: string, label: string) =>
   createElement("button", { class: "link", "data-action": action }, label);
@@ -26,6 +35,7 @@ export class StatementView {
   constructor(private readonly session: AccountSession) {
     onAction("prove", () => (this.isProofRequested = true));
     onAction("export", () => this.downloadCsv());
+    onAction("track", ({ id }) => this.trackWithdrawal(id));
   }
 
   private get isBehind(): boolean {
@@ -78,7 +88,7 @@ export class StatementView {
     const columns: Column<StatementEntry>[] = [
       ["Time, UTC", (entry) => formatDateTime(Number(entry.timeMs)), "muted"],
       ["Block", (entry) => formatDecimal(String(entry.height)), "number muted"],
-      ["Kind", (entry) => formatName(getEntryKind(entry))],
+      ["Kind", createKind],
       ["Market", (entry) => ("market" in entry ? markets[entry.market].parameters.name : "")],
       ["Side", (entry) => (entry.kind === "fill" ? createSide(entry.side) : "")],
       [
@@ -97,6 +107,16 @@ export class StatementView {
       ["Stealth address", (entry) => createHash(bytesToHex(entry.stealthAddress).slice(2)), "fill"],
     ];
     setTable("activity", columns, entries.slice(-maxRowCount).toReversed(), "No entries.");
+  }
+
+  private trackWithdrawal(idText: string | undefined): void {
+    for (const entry of this.statement?.entries ?? []) {
+      if (entry.kind !== "withdrawal" || bytesToHex(entry.withdrawalId) !== idText) continue;
+      const withdrawal = { id: entry.withdrawalId, amount: -entry.amount, destination: entry.destination };
+      addWithdrawal(this.session.record, withdrawal, Number(entry.timeMs));
+    }
+    this.session.publishChange();
+    getDialog("transfers").showModal();
   }
 
   private downloadCsv(): void {

@@ -107,12 +107,18 @@ export function renderAccount(session: AccountSession, selectedMarket: MarketPar
   setContent("account", createSpan("muted", opening), createFacts(facts));
 }
 
-type OrderRow = { terms: OrderTerms; filledSize: bigint; parameters: MarketParameters };
+type OrderRow = { terms: OrderTerms; filledSize: bigint; state?: OrderRecord["state"]; parameters: MarketParameters };
 
 function formatType({ terms, parameters }: OrderRow): string {
   const trigger = terms.triggerPrice === 0n ? "" : ` at ${formatPrice(terms.triggerPrice, parameters)}`;
-  return figures.formatOrderType(terms) + trigger + (terms.reduceOnly && !terms.isAttached ? ", reduce only" : "");
+  return figures.formatOrderType(terms) + trigger + figures.formatOptions(terms, parameters);
 }
+
+/** An order in the state "unknown" may have fills that the page has not seen. */
+const showIfKnown =
+  <Row extends OrderRow>(format: (row: Row) => string) =>
+  (row: Row) =>
+    row.state === "unknown" ? "?" : format(row);
 
 const termColumns: Column<OrderRow>[] = [
   ["Market", (row) => row.parameters.name],
@@ -120,7 +126,7 @@ const termColumns: Column<OrderRow>[] = [
   ["Type", formatType, "wrapped"],
   ["Price", (row) => formatPrice(row.terms.price, row.parameters), "number"],
   ["Size", (row) => (row.terms.size === 0n ? "Position" : formatSize(row.terms.size, row.parameters)), "number"],
-  ["Filled", (row) => formatSize(row.filledSize, row.parameters), "number"],
+  ["Filled", showIfKnown((row) => formatSize(row.filledSize, row.parameters)), "number"],
 ];
 
 function describeTimes({ timeMs, preconfirmationMs, savedMs }: OrderRecord): string {
@@ -138,8 +144,12 @@ export function renderRecentOrders(session: AccountSession): void {
       "muted",
     ],
     ...termColumns,
-    ["Average", (row) => figures.formatAveragePrice(row.filledTickLots, row.filledSize, row.parameters), "number"],
-    ["Fee", (row) => (row.filledSize > 0n ? figures.formatExactUsd(row.fee) : "–"), "number"],
+    [
+      "Average",
+      showIfKnown((row) => figures.formatAveragePrice(row.filledTickLots, row.filledSize, row.parameters)),
+      "number",
+    ],
+    ["Fee", showIfKnown((row) => (row.filledSize > 0n ? figures.formatExactUsd(row.fee) : "–")), "number"],
     ["Reason", (row) => describeOrderReason(session, row), "wrapped muted"],
   ];
   setContent("activity-note", "The orders that this browser has seen.");

@@ -7,7 +7,7 @@ import { formatDecimal, formatName } from "../common/format.js";
 import { marketRestrictions } from "../common/market_state.js";
 import { findOrder, isPending } from "./account_record.js";
 import type { AccountSession } from "./account_session.js";
-import { getChoice, getValue, readCount, setFieldUsed } from "./controls.js";
+import { getChoice, getValue, readCount, readSignedCount, setFieldUsed } from "./controls.js";
 import * as figures from "./figures.js";
 import type { Market, OrderTerms, Position } from "./figures.js";
 import { listUnconfirmedActions } from "./outcomes.js";
@@ -18,6 +18,19 @@ const percentPerBasisPoint = { mantissa: 1n, scale: 2 };
 function getOrderType(): Pick<OrderTerms, "type" | "trigger"> {
   const [type, trigger = "none"] = getValue("order-type").split(" ");
   return { type, trigger } as Pick<OrderTerms, "type" | "trigger">;
+}
+
+const isPegged = () => getValue("order-type").endsWith(" pegged");
+
+function readPegOffset(tick: Decimal): bigint {
+  const offset = readSignedCount("peg-offset", "offset", tick);
+  if (offset !== BigInt.asIntN(32, offset)) throw new Error("The offset is too large.");
+  return offset;
+}
+
+function readExpiryTime(): bigint | undefined {
+  const minuteCount = getInput("expiry").disabled ? 0 : Number(getValue("expiry"));
+  return minuteCount === 0 ? undefined : BigInt(Date.now() + 60_000 * minuteCount);
 }
 
 const hasTriggerPrice = (trigger: OrderTerms["trigger"]) => trigger === "stop" || trigger === "take_profit";
@@ -70,7 +83,8 @@ export class Ticket {
     if (marketId === this.marketId) return;
     this.marketId = marketId;
     const { oraclePrice, parameters } = this.market;
-    for (const id of ["size", "trigger-price", "take-profit", "stop-loss"]) getInput(id).value = "";
+    for (const id of ["size", "trigger-price", "peg-offset", "take-profit", "stop-loss", "expiry"])
+      getInput(id).value = "";
     getInput("price").value = oraclePrice > 0n ? formatUnits(oraclePrice, parameters.tick) : "";
     getInput("size").placeholder = formatUnits(1n, parameters.lot);
     this.hasChosenReduceOnly = false;
@@ -96,6 +110,9 @@ export class Ticket {
     setFieldUsed("slippage", type === "market");
     setFieldUsed("trigger-price", hasTriggerPrice(trigger));
     setFieldUsed("trailing-distance", trigger === "trailing_stop");
+    setFieldUsed("peg-offset", isPegged());
+    const canRest = type === "limit" && ["gtc", "post_only"].includes(getValue("time-in-force"));
+    setFieldUsed("expiry", canRest || trigger !== "none");
     this.renderReduceOnly(trigger !== "none");
     getElement("attachments").hidden = trigger !== "none" || getInput("reduce-only").checked;
     this.renderEstimate();
@@ -174,6 +191,8 @@ export class Ticket {
       trigger,
       triggerPrice: hasTriggerPrice(trigger) ? readCount("trigger-price", "trigger price", tick) : 0n,
       trailingBps: trigger === "trailing_stop" ? readTrailingBps() : undefined,
+      pegOffset: isPegged() ? readPegOffset(tick) : undefined,
+      expiryTimeMs: readExpiryTime(),
       takeProfitPrice: readAttachedPrice("take-profit", "take-profit price", tick),
       stopLossPrice: readAttachedPrice("stop-loss", "stop-loss price", tick),
     };
@@ -212,6 +231,6 @@ export class Ticket {
     const isUnfinishedClose = order.terms.reduceOnly && order.state === "cancelled" && order.reason !== "reduce_only";
     if (isUnfinishedClose || order.state === "refused" || order.state === "dropped") return;
     this.hasChosenReduceOnly = false;
-    for (const id of ["size", "take-profit", "stop-loss"]) getInput(id).value = "";
+    for (const id of ["size", "take-profit", "stop-loss", "expiry"]) getInput(id).value = "";
   }
 }

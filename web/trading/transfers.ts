@@ -1,6 +1,5 @@
 // Deposits and withdrawals, and the progress of each.
 import { hexToBytes, isAddress, isAddressEqual, pad, zeroAddress } from "viem";
-import type { Address } from "viem";
 
 import {
   createElement,
@@ -15,11 +14,11 @@ import {
 import type { Column } from "../common/dom.js";
 import { formatDateTime, formatName } from "../common/format.js";
 import { maxSubAccountIndex } from "./account_keys.js";
-import { isInProgress } from "./account_record.js";
+import { isInProgress, matchCredits } from "./account_record.js";
 import type { Deposit, TransferRecord, Withdrawal } from "./account_record.js";
 import type { AccountSession, PageOperation } from "./account_session.js";
 import { BridgeContract, getRecipient } from "./bridge_contract.js";
-import type { WithdrawalReport } from "./bridge_contract.js";
+import type { BridgeStatus, WithdrawalReport } from "./bridge_contract.js";
 import { getDialog, getValue, readCount, readInteger, runTask } from "./controls.js";
 import { formatExactUsd } from "./figures.js";
 import { listUnconfirmedActions } from "./outcomes.js";
@@ -32,6 +31,7 @@ type Progress = [label: string, className: string];
 const depositProgress: Record<Deposit["state"], Progress> = {
   signing: ["1 of 4: waiting for your wallet", "warning"],
   sent: ["2 of 4: sent", "warning"],
+  missing: ["Not found: check your wallet before you repeat it", "bad"],
   included: ["3 of 4: waiting until its block is final", "warning"],
   final: ["4 of 4: the validators are crediting it", "warning"],
   credited: ["Credited", "good"],
@@ -43,12 +43,30 @@ function describeWithdrawal({ isPaid }: Withdrawal, report: WithdrawalReport | u
   if (isPaid) return ["Paid", "good"];
   if (report?.state === "paid") return ["4 of 4: paid, says a bridge, and not yet seen as final", "warning"];
   if (report?.state === "locked") return ["The bridge is locked: it waits for the validators", "bad"];
+  if (report?.state === "payable" && report.has_failed_transfer)
+    return ["The token refused the payment: it will be tried again", "bad"];
+  if (report?.state === "payable" && report.paid_micro_usd > 0)
+    return ["3 of 4: paid in part, at the bridge's hourly or daily limit", "warning"];
   if (report?.state === "payable") return ["3 of 4: ready to be paid", "warning"];
   if (report?.state === "waiting_for_checkpoint" && report.call_data)
     return ["1 of 4: signed, and waiting to be submitted", "warning"];
   if (report?.state !== "in_dispute") return ["1 of 4: waiting for the validators' signatures", "warning"];
   const endTime = new Date(1000 * Number(report.payout_time_s)).getTime();
   return [`2 of 4: safety delay${endTime > 0 ? ` until ${formatDateTime(endTime).slice(11)}` : ""}`, "warning"];
+}
+
+function describeRestriction(status: BridgeStatus | undefined): string {
+  const effect = "A withdrawal leaves your account at once, and is paid only after";
+  if (status?.isLocked) return `The bridge is locked. ${effect} the validators have recovered it, which can take long.`;
+  return status?.isHeld ? `The bridge is on hold. ${effect} the hold, which the validators can extend.` : "";
+}
+
+/** An address in one case has no checksum. */
+function describeDestination(): string {
+  const address = getValue("withdrawal-destination").toLowerCase();
+  const isWalletAddress = address === getInput("withdrawal-destination").defaultValue.toLowerCase();
+  const isUnchecked = isAddress(address) && !isWalletAddress && getValue("withdrawal-destination") === address;
+  return isUnchecked ? "This address has no capitals, so a typing error cannot be detected. Compare every digit." : "";
 }
 
 function describeReference(row: TransferRecord): string {
@@ -61,7 +79,7 @@ export class Transfers {
   private readonly withdrawalLine: SubmissionLine;
   private readonly transferLine: SubmissionLine;
   private readonly reports = new WeakMap<Withdrawal, WithdrawalReport>();
-  private relayFee: bigint | undefined;
+  private status: BridgeStatus | undefined;
   private tokenBalance: bigint | undefined;
 
   constructor(
@@ -115,8 +133,15 @@ export class Transfers {
     if (!getDialog("transfers").open) return;
     const client = await findEvmClient(this.session.config.bridge);
     const pending = this.session.record.transfers.filter(isInProgress);
-    await Promise.all([this.updateWallet(client), ...pending.map((transfer) => this.updateTransfer(client, transfer))]);
-    this.relayFee ??= await this.contract.fetchRelayFee();
+    await Promise.all([
+      this.updateStatus(client),
+      this.updateWallet(client),
+      this.updateDeposits(
+        client,
+        pending.filter((row) => row.kind === "deposit"),
+      ),
+      ...pending.filter((row) => row.kind === "withdrawal").map((row) => this.updateWithdrawal(client, row)),
+    ]);
   }
 
   render(): void {
@@ -125,7 +150,11 @@ export class Transfers {
       `Amount, USD${amount === undefined ? "" : ` (up to ${formatExactUsd(amount)})`}`;
     setContent("wallet-balance", formatLimit(this.tokenBalance));
     setContent("withdrawable", formatLimit(snapshot?.withdrawable));
-    const fee = this.relayFee === undefined ? "a fixed fee" : `${formatExactUsd(this.relayFee)} USD`;
+    const restriction = describeRestriction(this.status);
+    getElement("bridge-warning").hidden = restriction === "";
+    setContent("bridge-warning", restriction);
+    setContent("destination-warning", describeDestination());
+    const fee = this.status?.relayFee === undefined ? "a fixed fee" : `${formatExactUsd(this.status.relayFee)} USD`;
     setContent(
       "withdrawal-fee",
       `The bridge takes ${fee} from each withdrawal. One of at most that amount is free, and you redeem it yourself, in two steps.`,
@@ -159,9 +188,7 @@ export class Transfers {
     if (row.kind === "transfer") return "";
     if (row.kind === "deposit") {
       const attributes = { class: "link", "data-action": "stop-tracking", "data-time": row.timeMs };
-      return row.state === "signing" || row.state === "sent"
-        ? createElement("button", attributes, "Stop tracking")
-        : "";
+      return isInProgress(row) ? createElement("button", attributes, "Stop tracking") : "";
     }
     const attributes = { class: "link", "data-action": "redeem", "data-id": row.id, title: "With your own gas" };
     return !row.isPaid && this.reports.get(row)?.call_data ? createElement("button", attributes, "Redeem") : "";
@@ -192,7 +219,8 @@ export class Transfers {
     const address = getValue("withdrawal-destination");
     if (!isAddress(address))
       throw new Error("The address is mistyped: it is not 0x and 40 digits with the right capitals.");
-    if ([zeroAddress, this.session.config.bridge.contract].some((other: Address) => isAddressEqual(other, address)))
+    const { contract, token } = this.session.config.bridge;
+    if ([zeroAddress, contract, token].some((other) => isAddressEqual(other, address)))
       throw new Error("Tokens sent to that address would be lost.");
     const description = `The withdrawal of ${formatExactUsd(amount)} USD to ${address}`;
     return [{ kind: "withdraw", amount, destination: hexToBytes(pad(address)) }, description];
@@ -206,6 +234,11 @@ export class Transfers {
     if (callData) await this.contract.redeemWithdrawal(await connectWallet(this.session.config.bridge), callData);
   }
 
+  private async updateStatus(client: EvmClient | undefined): Promise<void> {
+    const status = await (client ? this.contract.readStatus(client) : this.contract.fetchStatus());
+    this.status = status ?? this.status;
+  }
+
   private async updateWallet(client: EvmClient | undefined): Promise<void> {
     const address = (await client?.getAddresses())?.at(0);
     const field = getInput("withdrawal-destination");
@@ -214,18 +247,25 @@ export class Transfers {
     this.tokenBalance = client && address && (await this.contract.readTokenBalance({ client, address }));
   }
 
-  private async updateTransfer(client: EvmClient | undefined, transfer: TransferRecord): Promise<void> {
-    if (transfer.kind === "deposit") {
-      const progress = client && (await this.contract.readDepositProgress(client, this.session, transfer));
-      // The chain may have credited it meanwhile.
-      if (!isInProgress(transfer) || (progress?.state ?? transfer.state) === transfer.state) return;
-      Object.assign(transfer, progress);
-    } else if (transfer.kind === "withdrawal") {
-      const report = await this.contract.fetchReport(transfer);
-      if (report !== undefined) this.reports.set(transfer, report);
-      if (client === undefined || !(await this.contract.isPaid(client, transfer))) return;
-      transfer.isPaid = true;
+  /** Newest first and one at a time, so that a log goes to one deposit, and not to an earlier attempt. */
+  private async updateDeposits(client: EvmClient | undefined, deposits: Deposit[]): Promise<void> {
+    if (client === undefined) return;
+    for (const deposit of deposits.toReversed()) {
+      const { state } = deposit;
+      const progress = await this.contract.readDepositProgress(client, this.session, deposit);
+      // The chain or the wallet may have changed the state meanwhile.
+      if (deposit.state !== state || (progress.state ?? state) === state) continue;
+      Object.assign(deposit, progress);
+      matchCredits(this.session.record);
+      this.session.publishChange();
     }
+  }
+
+  private async updateWithdrawal(client: EvmClient | undefined, withdrawal: Withdrawal): Promise<void> {
+    const report = await this.contract.fetchReport(withdrawal);
+    if (report !== undefined) this.reports.set(withdrawal, report);
+    if (client === undefined || !(await this.contract.isPaid(client, withdrawal))) return;
+    withdrawal.isPaid = true;
     this.session.publishChange();
   }
 }

@@ -1,5 +1,14 @@
 // The trader's EIP-1193 wallet, found by EIP-6963 or as window.ethereum.
-import { BaseError, createWalletClient, custom, defineChain, publicActions, UserRejectedRequestError } from "viem";
+import {
+  BaseError,
+  ChainMismatchError,
+  createWalletClient,
+  custom,
+  defineChain,
+  publicActions,
+  UnauthorizedProviderError,
+  UserRejectedRequestError,
+} from "viem";
 import type { Address, EIP1193Provider } from "viem";
 
 import { getErrorMessage } from "../common/format.js";
@@ -75,12 +84,17 @@ export async function connectWallet(bridge: BridgeConfig): Promise<Wallet> {
   return { client, address };
 }
 
-export function isRejection(error: unknown): boolean {
-  return error instanceof BaseError && error.walk((cause) => cause instanceof UserRejectedRequestError) !== null;
+function hasCause(error: unknown, ...errorClasses: (new (...fields: never[]) => Error)[]): boolean {
+  const isListed = (cause: unknown) => errorClasses.some((errorClass) => cause instanceof errorClass);
+  return error instanceof BaseError && error.walk(isListed) !== null;
 }
+
+/** After any other error, the wallet may have sent the transaction. */
+export const isUnsentError = (error: unknown): boolean =>
+  hasCause(error, UserRejectedRequestError, UnauthorizedProviderError, ChainMismatchError);
 
 /** Leaves out the request's bytes and the library's version. */
 export function describeError(error: unknown): string {
-  if (isRejection(error)) return "You declined the request in your wallet.";
+  if (hasCause(error, UserRejectedRequestError)) return "You declined the request in your wallet.";
   return error instanceof BaseError ? `The wallet failed: ${error.shortMessage}` : getErrorMessage(error);
 }

@@ -8,7 +8,7 @@ import { CandleSeries } from "./candles.js";
 import { Chart } from "./chart.js";
 import type { Level } from "./chart.js";
 import { getChoice, getValue } from "./controls.js";
-import { formatOrderType, formatPrice, formatSize } from "./figures.js";
+import { formatOrderType, formatPrice, formatSize, getRestingPrice } from "./figures.js";
 import type { Market } from "./figures.js";
 import { MarginDialog } from "./margin.js";
 import { initializeNotices, renderNotices } from "./outcomes.js";
@@ -169,7 +169,7 @@ export class Workspace {
       .slice(0, maxChartOrderCount)
       .map(({ order }) => ({
         label: `${formatOrderType(order)} ${order.side} ${formatSize(order.size, parameters)}`,
-        price: Number(order.trigger === "none" ? order.price : order.triggerPrice),
+        price: Number(order.trigger === "none" ? getRestingPrice(order, markets[marketId]) : order.triggerPrice),
         className: order.side === "buy" ? "good" : "bad",
       }));
     const position = snapshot?.positions.find(({ market, size }) => market === marketId && size !== 0n);

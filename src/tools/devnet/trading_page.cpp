@@ -70,6 +70,7 @@ Result<std::string> format_page_config(const Devnet& devnet, const PageSettings&
                       {"bridge",
                        {{"evmChainId", anvil_chain_id},
                         {"contract", evm.at("contract")},
+                        {"token", evm.at("token")},
                         {"urls", std::move(bridge_urls)},
                         {"devnetRpcUrl", evm.at("url")}}}};
   if (const std::vector<Node> observers = devnet.get_nodes(Role::observer); !observers.empty())

@@ -1,0 +1,12 @@
+# W31: A damaged record locked the trader out, and a failed write had no explanation
+
+**Found by.** An independent tester (a model), in Chromium on a devnet.
+
+**Symptom.** With a record of another shape in IndexedDB, every load ended at *Cannot start: this.record.actions is not iterable*. The only remedy, clearing the site's data, also removes a saved phrase.
+With the storage cleared under an open page, each order was *Not executed*, and nothing said why.
+
+**Cause.** The stored value was cast and not checked. The failure of a write was shown only while the page was reconnecting.
+
+**Fix.** A value without the record's shape is replaced by an empty record, with a notice. Another notice stays while writes fail.
+
+**Test.** `tests/web/ticket.test.js`, W31, which failed before the fix, and "an order that the browser cannot store is never sent".
