@@ -57,6 +57,10 @@ foreach(limit network network_with_guards)
                    --gtest_filter=*/${limit}-*.StallingHosts*)
   set_tests_properties(sim.link_tests_on_a_second_seed.${limit} PROPERTIES TIMEOUT 900)
 endforeach()
+# See journal/bugs/k36-one-lane-escapes-pressure.md.
+add_test(NAME sim.no_lane_escapes_the_pressure
+         COMMAND sim_test --gtest_shuffle --gtest_random_seed=11 --gtest_filter=OverloadOf.TwiceTheCapacity*/network)
+set_tests_properties(sim.no_lane_escapes_the_pressure PROPERTIES TIMEOUT 900)
 
 add_executable(weakening_test weakening_test.cpp)
 tuvalo_add_weakened_rules(weakening_test)

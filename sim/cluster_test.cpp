@@ -31,6 +31,34 @@ TEST_F(Partition, LaneOfAnIsolatedValidatorResumes) {
   expect_clean_history();
 }
 
+// The halts outlast consensus::lease_duration, and start at ten heights around an epoch's end.
+TEST_F(Partition, BlocksResumeWithinASecondOfAHaltNearAnEpochEnd) {
+  start();
+  for (uint64_t step = 0; step < 30; ++step) {
+    ASSERT_TRUE(wait_for_epochs(1));
+    const protocol::Height halt_height = cluster->checker.get_finalized_height() + 43 + step % 10;
+    ASSERT_TRUE(wait_until([&] { return cluster->checker.get_finalized_height() >= halt_height; }));
+    const Duration duration = cluster->scheduler.draw(1'200ms, 2s);
+    for (HostId host = 0; host < (step % 3 == 0 ? 4 : 2); ++host) {
+      if (step % 3 < 2) {
+        get_host(host).conditions.paused_until = cluster->scheduler.get_now() + duration;
+        continue;
+      }
+      for (const HostId peer : {2, 3}) {
+        cluster->fabric.cut_link(host, peer);
+        cluster->fabric.cut_link(peer, host);
+      }
+    }
+    run_for(duration);
+    cluster->fabric.heal_links();
+    const protocol::Height height = cluster->checker.get_finalized_height() + 2;
+    EXPECT_TRUE(cluster->scheduler.run_until([&] { return cluster->checker.get_finalized_height() >= height; }, 1s))
+        << "step " << step;
+  }
+  EXPECT_EQ(cluster->checker.get_slashed_count(), 0U);
+  expect_clean_history();
+}
+
 TEST_F(CatchUp, PeersDoNotWaitForTheVerdictsOfAValidatorThatDoesNotVoteYet) {
   start({.epoch_blocks = 10'000});
   run_for(2s);

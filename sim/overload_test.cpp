@@ -422,6 +422,118 @@ TEST_F(Overload, IdleAccountsKeepTheirQuotaAcrossARestartAndASnapshotDownload) {
   expect_every_order_saved();
 }
 
+class OverloadWithFaults : public Overload {
+ protected:
+  OverloadWithFaults() { pushes_to_guards = true; }
+
+  // Returns the time from the end of a partition of 6 s to the second new result.
+  Duration run_partition_at_the_peak() {
+    start();
+    offer_load(0.67, 1s);
+    for (const HostId left : {0, 1, 2}) {
+      for (const HostId right : {3, 4, 5, 6}) {
+        cluster->fabric.cut_link(left, right);
+        cluster->fabric.cut_link(right, left);
+      }
+    }
+    offer_load(0.67, 6s);
+    const protocol::Height height = cluster->checker.get_finalized_height();
+    cluster->fabric.heal_links();
+    const Instant heal_time = cluster->scheduler.get_now();
+    EXPECT_TRUE(wait_until([&] { return cluster->checker.get_executed_height() > height + 1; }));
+    return cluster->scheduler.get_now() - heal_time;
+  }
+
+  // Each of three hot clients loses its validator three times.
+  void run_moving_clients() {
+    start(0.9);
+    offer_load(2, 1s);
+    for (const HostId host : {0, 1, 2}) {
+      cluster->hosts[host].conditions.paused_until = cluster->scheduler.get_now() + 700ms;
+      offer_load(2, 1s);
+    }
+  }
+
+  void set_regional_delays() {
+    for (const Host& host : cluster->hosts) cluster->fabric.edit_conditions(host.id).extra_delay = 20ms * (host.id % 3);
+  }
+
+  // Returns the count of refusals in the 0.5 s after `recovery_duration` of a low load.
+  size_t count_late_refusals(Duration recovery_duration) {
+    offer_load(0.2, recovery_duration);
+    return summarize(offer_load(0.2, 500ms)).refused_count;
+  }
+};
+
+TEST_F(OverloadWithFaults, ResultsResumeWithinASecondOfALongPartitionAtThePeak) {
+  limited_stage = Stage::verification;
+  EXPECT_LT(run_partition_at_the_peak() / 1ms, 1'000);
+  EXPECT_EQ(count_late_refusals(2s), 0);
+  resolve_orders();
+}
+
+TEST_F(OverloadWithFaults, KnownIssueK37FullLinksDelayResultsAfterAPartition) {
+  const Duration delay = run_partition_at_the_peak();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(delay / 1ms, 1'000) << "K37: results resumed late", "K37: ");
+  EXPECT_EQ(count_late_refusals(4s), 0);
+  resolve_orders();
+}
+
+TEST_F(OverloadWithFaults, HotClientsThatMoveLoseNoPreconfirmedOrder) {
+  limited_stage = Stage::verification;
+  run_moving_clients();
+  EXPECT_EQ(count_late_refusals(2s), 0);
+  resolve_orders();
+}
+
+TEST_F(OverloadWithFaults, KnownIssueK37PausesOnOverloadedLinksOutlastTheLoad) {
+  run_moving_clients();
+  const size_t refused_count = count_late_refusals(2s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused_count, 0) << "K37: refused 2 s after the load", "K37: ");
+  EXPECT_EQ(count_late_refusals(5s), 0);
+  EXPECT_EQ(cluster->checker.get_violation(), "");
+}
+
+TEST_F(OverloadWithFaults, PressureEndsWithTheLoadAcrossRegions) {
+  start();
+  set_regional_delays();
+  // Validators take this long to learn the round trips.
+  offer_load(0, 7s);
+  offer_load(0.2, 1s);
+  offer_load(2, 3s);
+  EXPECT_GT(summarize(offer_load(2, 1s)).finished_count, 0.5 * capacity_per_second);
+  EXPECT_EQ(count_late_refusals(2s), 0);
+  resolve_orders();
+}
+
+TEST_F(OverloadWithFaults, KnownIssueK38PressureOutlastsTheLoadIfThePathGrewUnderIt) {
+  limited_stage = Stage::verification;
+  start();
+  set_regional_delays();
+  offer_load(2, 3s);
+  const size_t refused_count = count_late_refusals(2s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused_count, 0) << "K38: refused 2 s after the load", "K38: ");
+  resolve_orders();
+}
+
+TEST_F(OverloadWithFaults, FalseReportsOfBacklogCauseNoRefusal) {
+  limited_stage = Stage::verification;
+  start();
+  for (const HostId host : {2, 5}) {
+    cluster->fabric.edit_conditions(host).filter = [](HostId, uint16_t server_port, net::SharedFrame frame) {
+      if (server_port != peer_port || !holds_message<consensus::Message, consensus::Heartbeat>(*frame, server_port))
+        return frame;
+      transport::PeerMessage message = decode<transport::PeerMessage>(*frame).value();
+      auto& report = std::get<consensus::Heartbeat>(std::get<consensus::Message>(message)).report;
+      report.network_delay_ms = UINT16_MAX;
+      report.verification_backlog_ms = UINT32_MAX;
+      return std::make_shared<const Bytes>(encode(message));
+    };
+  }
+  offer_load(0.5, 2s);
+  expect_every_order_saved();
+}
+
 class SlowLinks : public Overload {
  protected:
   SlowLinks() {

@@ -32,6 +32,11 @@ class WithholdingCluster : public Cluster {
     generator.emplace(*this, 32, 0);
     EXPECT_TRUE(scheduler.run_until([&] { return generator->is_registered(); }, 30s));
     generator->set_rate(500);
+    filter_messages(0, [this](PeerMessage& message) {
+      if (const auto* batch = find_message<lanes::Message, lanes::BatchMessage>(message); batch && batch->witnesses)
+        last_shared_sequence = std::max(last_shared_sequence, batch->batch->header.sequence);
+      return true;
+    });
     scheduler.run_for(scheduler.draw(100ms, 200ms));
   }
 
@@ -70,6 +75,8 @@ class WithholdingCluster : public Cluster {
   }
 
   std::optional<LoadGenerator> generator;
+  // Of the last batch whose witnesses left validator 0 before start_withholding(). Its copies leave at different times.
+  uint64_t last_shared_sequence = 0;
 
  private:
   bool is_congested_ = false;
@@ -147,6 +154,7 @@ class WithheldLane : public testing::TestWithParam<std::tuple<IngressDeath, bool
     cluster.start_withholding([&](PeerMessage& message) {
       auto* batch = find_message<lanes::Message, lanes::BatchMessage>(message);
       if (batch == nullptr || !std::exchange(batch->witnesses, std::nullopt) || withheld_sequence) return;
+      if (batch->batch->header.sequence <= cluster.last_shared_sequence) return;
       withheld_sequence = batch->batch->header.sequence;
       if (death == IngressDeath::after_sending) cluster.scheduler.run_after(3ms, cut_power);
     });

@@ -15,7 +15,7 @@ paces. [docs/flow-control.md](../../docs/flow-control.md#overload) has the rules
 - **Orders that came before the lane was late stay in the window.** A microburst ends before its first order is late, so it needs no estimate of the capacity.
 - **The four limits of a grant are all that the ledger sees.** The separate pace, its overdraft rule and its exemption for direct orders are gone.
 
-Deleted: `StageQueue`, `SlowLinkLimiter`, `UnfinalizedOrders`, the surge detector, and the bounds on unfinalized orders and for partitions.
+Deleted: `StageQueue`, `SlowLinkLimiter`, `UnfinalizedOrders`, the surge detector, and the bounds on unfinalized orders and for partitions. The bounds [returned](window-tests.md).
 
 ## Steps
 
@@ -58,7 +58,7 @@ The unexecuted window's tolerance became 1 s, with a path delay of at least 50 m
 | The 13 hardest tests on four new seeds | 51 of 52 pass | 47 of 52 pass |
 
 The last row is worse. Its builds also differ in other changes of timing. Four failures are a slow recovery from the onset on full links: 36 blocks for 38, or 0.80 and 0.87 of the capacity. In the fifth, clients left the direct path.
-The one earlier failure refused 1,146 orders of quiet lanes. Neither the cube nor a tolerance of 800 ms changed the count of slow recoveries.
+The one earlier failure refused 1,146 orders of quiet lanes. Neither the cube nor a tolerance of 800 ms changed the count of slow recoveries. [K36](../bugs/k36-one-lane-escapes-pressure.md) has their cause.
 
 In `peak_model`, on three seeds each, no order was refused or dropped. The longest gap was 77-108 ms when 32% of stake was killed, and 90-118 ms when it lost power.
 Four validators on four shared cores refused 6.7% of a cascade at 25,000 orders/s before, and 5.2% and 1.2% after, with a tolerance of 800 ms. Those cores were the limit.

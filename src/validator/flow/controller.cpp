@@ -1,7 +1,8 @@
 #include "flow/controller.hpp"
 
 #include <algorithm>
-#include <span>
+
+#include "protocol/limits.hpp"
 
 namespace tuvalo::flow {
 namespace {
@@ -20,14 +21,9 @@ constexpr WindowOptions execution_options{.target_queue_delay = 100ms,
                                           .stall_tolerance = 1s,
                                           .received_time_constant = 1s};
 
-// The windows' greatest sizes, for a surge so steep that it would fill the path before any order is late. They are of
-// Backlog::direct_entries_per_second, and for all lanes together of Backlog::verifications_per_second.
+// The greatest size of the undelivered window, as a time at Backlog::direct_entries_per_second. A steep surge would
+// fill the links before any order is late.
 constexpr double max_undelivered_seconds = 0.3;
-constexpr double max_unverified_seconds = 0.5;
-// A validator stops voting at 30, whatever the size of this lane's window.
-constexpr double max_unexecuted_block_count = 28;
-// The part of that, and of the lane's room in one block, that each Priority may fill.
-constexpr std::array<double, priority_count> fill_ratios{0.7, 0.8, 0.9, 1};
 // Consensus recovers from failed rounds only once the links are empty, so a lane under pressure drains them then.
 constexpr Duration max_finality_wait = 110ms;
 // An order's path to execution takes at least the first plus the second times the round trip. Lanes that measured
@@ -39,57 +35,72 @@ constexpr int path_rise_divisor = 50;
 
 }  // namespace
 
-void LaneProgress::complete_orders(Stage stage, uint64_t end_count) {
-  for (int64_t& count : std::span(completed_counts).first(static_cast<size_t>(stage) + 1))
-    count = std::max(count, static_cast<int64_t>(end_count));
-}
-
-Stage LaneProgress::find_fullest_stage() const {
-  const auto count_orders = [this](Stage stage) {
-    const auto index = static_cast<size_t>(stage);
-    return (stage == Stage::consensus ? admitted_count : completed_counts.at(index - 1)) - completed_counts.at(index);
-  };
-  return std::ranges::max({Stage::consensus, Stage::verification, Stage::execution}, {}, count_orders);
-}
-
 Controller::Controller() : undelivered_(delivery_options), unexecuted_(execution_options) {}
 
+Duration Controller::get_min_execution_delay() const {
+  return min_execution_delay + execution_round_trip_count * path_round_trip_;
+}
+
+// If blocks take nothing of the lane although its link has no queue, its orders do not wait for capacity. They execute
+// only if leaders promise and carry them, which pressure would prevent.
+LaneProgress Controller::skip_excluded_orders(const LaneProgress& lane, const Backlog& backlog) {
+  const int64_t finalized_count = lane.get_completed_count(Stage::consensus);
+  if (std::exchange(finalized_count_, finalized_count) < finalized_count || finalized_count == lane.admitted_count)
+    inclusion_height_ = backlog.finalized_height;
+  if (backlog.finalized_height >= inclusion_height_ + protocol::default_expiry_blocks &&
+      backlog.finalized_block_age < get_min_execution_delay() + max_finality_wait &&
+      backlog.quorum_round_trip <= path_round_trip_ + delivery_options.target_queue_delay)
+    excluded_count_ = lane.admitted_count;
+  LaneProgress progress = lane;
+  progress.complete_orders(Stage::execution, static_cast<uint64_t>(excluded_count_));
+  return progress;
+}
+
+// Blocks are further apart on a long path. The lane's own wait is measured from a path delay that a lasting queue can
+// raise, so the block's age counts too.
+bool Controller::is_finality_late(Instant now, const LaneProgress& lane, const Backlog& backlog) const {
+  return backlog.finalized_block_age >= get_min_execution_delay() + max_finality_wait ||
+         (lane.get_completed_count(Stage::consensus) == lane.get_completed_count(Stage::execution) &&
+          unexecuted_.get_oldest_wait(now) >= max_finality_wait + execution_round_trip_count * path_round_trip_);
+}
+
 AdmissionLimits Controller::update_delivery_window(Instant now, Duration elapsed, const LaneProgress& lane,
-                                                   const Backlog& backlog) {
+                                                   const Backlog& backlog, int64_t delivered_count) {
+  const int64_t skipped_count = lane.get_completed_count(Stage::network) - delivered_count;
   const bool has_links = backlog.lane_count > 1;
   const int64_t peer_order_count = std::max(peer_order_count_, lane.received_count - lane.admitted_count);
   return undelivered_.update_limits(
       now, elapsed,
       {.admitted_count = lane.admitted_count,
        .completed_count = has_links ? lane.get_completed_count(Stage::network) : lane.admitted_count,
-       .max_size = has_links && backlog.direct_entries_per_second
-                       ? static_cast<int64_t>(*backlog.direct_entries_per_second * max_undelivered_seconds)
-                       : INT32_MAX,
+       .max_size =
+           has_links && backlog.direct_entries_per_second
+               ? static_cast<int64_t>(*backlog.direct_entries_per_second * max_undelivered_seconds) - skipped_count
+               : INT32_MAX,
        .received_count = lane.received_count,
        .lane_count = backlog.lane_count,
        .min_path_delay = path_round_trip_,
        .has_other_progress = std::exchange(peer_order_count_, peer_order_count) < peer_order_count,
-       .must_drain = lane.get_completed_count(Stage::consensus) == lane.get_completed_count(Stage::execution) &&
-                     unexecuted_.get_oldest_wait(now) >= max_finality_wait,
+       .must_drain = is_finality_late(now, lane, backlog),
        // That window's queue must not stand on the links.
        .has_other_pressure = unexecuted_.is_under_pressure(now)});
 }
 
 AdmissionLimits Controller::update_execution_window(Instant now, Duration elapsed, const LaneProgress& lane,
-                                                    const Backlog& backlog) {
+                                                    const Backlog& backlog, const BacklogRoom& room) {
   const int64_t executed_count = lane.get_completed_count(Stage::execution);
-  const int64_t verification_room =
-      static_cast<int64_t>(backlog.verifications_per_second * max_unverified_seconds) - backlog.unverified_order_count;
-  if (unexecuted_.get_oldest_wait(now) >= execution_options.target_queue_delay / 2)
+  if (room.full_stage) {
+    slowest_stage_ = *room.full_stage;
+  } else if (unexecuted_.get_oldest_wait(now) >= execution_options.target_queue_delay / 2) {
     slowest_stage_ = lane.find_fullest_stage();
-  return unexecuted_.update_limits(
-      now, elapsed,
-      {.admitted_count = lane.admitted_count,
-       .completed_count = executed_count,
-       .max_size = lane.admitted_count - executed_count + std::max<int64_t>(verification_room, 0),
-       .received_count = lane.received_count,
-       .lane_count = backlog.lane_count,
-       .min_path_delay = min_execution_delay + execution_round_trip_count * path_round_trip_});
+  }
+  return unexecuted_.update_limits(now, elapsed,
+                                   {.admitted_count = lane.admitted_count,
+                                    .completed_count = executed_count,
+                                    .max_size = room.full_stage ? lane.admitted_count - executed_count : INT32_MAX,
+                                    .received_count = lane.received_count,
+                                    .lane_count = backlog.lane_count,
+                                    .min_path_delay = get_min_execution_delay()});
 }
 
 // Next to a queue, a longer interval delays little and saves the batches' fixed costs. It also keeps a halt from using
@@ -106,16 +117,15 @@ Grant Controller::compute_grant(Instant now, const LaneProgress& lane, const Bac
   if (path_round_trip_ > backlog.quorum_round_trip || !has_round_trip_) path_round_trip_ = backlog.quorum_round_trip;
   has_round_trip_ = backlog.quorum_round_trip > 0us;
 
-  const AdmissionLimits execution_limits = update_execution_window(now, elapsed, lane, backlog);
-  const AdmissionLimits delivery_limits = update_delivery_window(now, elapsed, lane, backlog);
+  const BacklogRoom room = bounds_.update_limits(elapsed, lane, backlog);
+  const LaneProgress progress = skip_excluded_orders(lane, backlog);
+  const AdmissionLimits execution_limits = update_execution_window(now, elapsed, progress, backlog, room);
+  const AdmissionLimits delivery_limits =
+      update_delivery_window(now, elapsed, progress, backlog, lane.get_completed_count(Stage::network));
   Grant grant{.promise_limit = backlog.free_order_count, .lane_count = backlog.lane_count};
   for (size_t priority = 0; priority < priority_count; ++priority) {
-    const int64_t lane_room = backlog.free_order_count - backlog.lane_order_capacity +
-                              std::llround(fill_ratios.at(priority) * static_cast<double>(backlog.lane_order_capacity));
-    const bool can_execute =
-        backlog.unexecuted_block_count < static_cast<int64_t>(fill_ratios.at(priority) * max_unexecuted_block_count);
-    grant.admission_limits.at(priority) = std::min({execution_limits.at(priority), delivery_limits.at(priority),
-                                                    lane.admitted_count + (can_execute ? lane_room : 0)});
+    grant.admission_limits.at(priority) =
+        std::min({execution_limits.at(priority), delivery_limits.at(priority), room.limits.at(priority)});
   }
   if (undelivered_.is_under_pressure(now)) {
     grant.bottleneck = Stage::network;

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "flow/unfinalized_orders.hpp"
+
 namespace tuvalo::flow {
 namespace {
 
@@ -136,8 +138,71 @@ TEST_F(ControllerTest, ADrainLeavesALaneAPartOfItsProvenRateAndKeepsTheEstimateO
   queues[1].busy_end_time = now + 700ms;
   offer_load(20'000, 200ms);
   EXPECT_NEAR(offer_load(20'000, 500ms), 3'250, 750);
-  offer_load(20'000, 60ms);
+  const int64_t finalized_count = lane.get_completed_count(Stage::consensus);
+  while (lane.get_completed_count(Stage::consensus) == finalized_count) offer_load(20'000, tick_interval);
   EXPECT_GT(offer_load(20'000, 200ms), 9'000);
+}
+
+TEST_F(ControllerTest, ADrainRefusesNothingOnAQuietLane) {
+  backlog.direct_entries_per_second = 9'000;
+  busy_lane_count = 10;
+  network.orders_per_second = 2'500;
+  offer_load(4'000, 3s);
+  ASSERT_EQ(grant.bottleneck, Stage::network);
+  queues[1].busy_end_time = now + 1s;
+  offer_load(4'000, 200ms);
+  offer_load(750, 48ms);
+  EXPECT_GE(offer_load(750, 200ms), 750);
+}
+
+// Pressure of the network would stop the promises of rationed accounts.
+TEST_F(ControllerTest, AnOverloadOfALaterStageIsNotTakenForTheLinksWhileLeadersAcknowledgeLate) {
+  backlog.direct_entries_per_second = 120'000;
+  queues[1].orders_per_second = 5'000;
+  offer_load(4'000, 1s);
+  for (int step = 0; step < 20; ++step) {
+    network.busy_end_time = now + 50ms;
+    offer_load(10'000, 200ms);
+    ASSERT_NE(grant.bottleneck, Stage::network);
+  }
+  EXPECT_EQ(grant.bottleneck, Stage::consensus);
+}
+
+TEST_F(ControllerTest, AnOverdraftEndsWhenItsOrdersHaveLeftTheQueue) {
+  queues[2].orders_per_second = 10'000;
+  offer_load(20'000, 4s);
+  ASSERT_EQ(grant.bottleneck, Stage::verification);
+  lane.admitted_count = grant.admission_limits.back();
+  for (ModelQueue& queue : queues) queue.departures.clear();
+  lane.complete_orders(Stage::execution, lane.admitted_count);
+  compute_free_counts();
+  EXPECT_GE(grant.admission_limits.front(), lane.admitted_count);
+}
+
+// Leaders carry the promised orders of such a lane.
+TEST_F(ControllerTest, ALaneThatBlocksLeaveOutHasNoPressureUnlessItsLinkHasAQueue) {
+  const auto run_blocks = [&](int block_count) {
+    for (int index = 0; index < block_count; ++index, ++backlog.finalized_height) offer_load(500, 48ms);
+  };
+  backlog.quorum_round_trip = 2ms;
+  run_blocks(40);
+  for (const size_t stage : {1, 0}) {
+    queues.at(stage).busy_end_time = now + 9s;
+    run_blocks(200);
+    EXPECT_FALSE(had_pressure) << stage;
+  }
+  network.busy_end_time = now + 9s;
+  backlog.quorum_round_trip = 200ms;
+  run_blocks(40);
+  EXPECT_EQ(grant.bottleneck, Stage::network);
+}
+
+TEST_F(ControllerTest, PressureEndsAlthoughOrdinaryDelaysOfFinalityKeepDraining) {
+  network.orders_per_second = 10'000;
+  offer_load(20'000, 4s);
+  queues[1].delay = 200ms;
+  offer_load(5'000, 30s);
+  EXPECT_EQ(grant.bottleneck, std::nullopt);
 }
 
 TEST_F(ControllerTest, AnOverdraftDoesNotProlongThePressure) {
@@ -149,18 +214,71 @@ TEST_F(ControllerTest, AnOverdraftDoesNotProlongThePressure) {
   EXPECT_EQ(grant.bottleneck, std::nullopt);
 }
 
-TEST_F(ControllerTest, AFullVerificationBacklogRefusesByPriorityAndLeavesAQuietLaneItsRoom) {
+TEST_F(ControllerTest, AFullVerificationBacklogRefusesNoFairOrderOfAQuietLane) {
   backlog.verifications_per_second = 10'000;
   offer_load(1'000, 2s);
-  backlog.unverified_order_count = 1'000;
-  EXPECT_EQ(compute_free_counts()[0], 4'000);
   backlog.unverified_order_count = 1'000'000;
-  const FreeCounts counts = compute_free_counts();
-  EXPECT_EQ(counts[0], 0);
-  EXPECT_TRUE(std::ranges::is_sorted(counts, std::less_equal()));
+  EXPECT_EQ(compute_free_counts()[0], 0);
   EXPECT_TRUE(grant.bottleneck);
   offer_load(1'000, 2s, Priority::fair_order);
   EXPECT_EQ(refused_count, 0);
+}
+
+// The lane has proven a high rate and is empty, so the windows have more room than the bounds.
+class BacklogBoundsTest : public ControllerTest {
+ protected:
+  BacklogBoundsTest() {
+    busy_lane_count = 0;
+    offer_load(150'000, 1s);
+    offer_load(0, 200ms);
+  }
+};
+
+TEST_F(BacklogBoundsTest, VerificationBacklogRefusesByPriority) {
+  backlog.verifications_per_second = 10'000;
+  lane.admitted_count += 1'000;
+  backlog.unverified_order_count = 1'000;
+  EXPECT_EQ(compute_free_counts(), FreeCounts({3'200, 3'800, 4'400, 5'000}));
+  backlog.unverified_order_count = 5'000;
+  EXPECT_EQ(compute_free_counts(), FreeCounts({0, 0, 400, 1'000}));
+  EXPECT_EQ(grant.bottleneck, Stage::verification);
+  backlog.unverified_order_count = 9'000;
+  lane.admitted_count += 300;
+  EXPECT_EQ(compute_free_counts(), FreeCounts());
+}
+
+TEST_F(BacklogBoundsTest, UnfinalizedOrdersOfAllLanesAreBoundedAboveAMicroburst) {
+  backlog.unfinalized_order_count = 70'000;
+  EXPECT_EQ(compute_free_counts(), FreeCounts({7'000, 18'000, 29'000, 40'000}));
+  EXPECT_EQ(grant.bottleneck, std::nullopt);
+  backlog.unfinalized_order_count = 200'000;
+  EXPECT_EQ(compute_free_counts(), FreeCounts({0, 0, 4'950, 5'500}));
+  EXPECT_EQ(grant.bottleneck, Stage::consensus);
+}
+
+TEST(UnfinalizedOrdersTest, FinalBatchesRivalsAndAFaultyLaneAddNothing) {
+  UnfinalizedOrders orders;
+  for (const uint64_t sequence : {1, 2, 2}) {
+    for (protocol::ValidatorIndex lane = 0; lane < 4; ++lane) orders.add_batch(lane, sequence, lane == 3 ? 2'000 : 10);
+  }
+  EXPECT_EQ(orders.count_orders({}, 4), 80);
+  EXPECT_EQ(orders.count_orders({{.lane = 0, .sequence = 1}}, 4), 70);
+}
+
+TEST_F(BacklogBoundsTest, QuietLaneKeepsHalfOfAnEqualPartOfTheBacklog) {
+  backlog.verifications_per_second = 10'000;
+  backlog.unverified_order_count = 1'000'000;
+  lane.admitted_count += 50;
+  EXPECT_EQ(compute_free_counts(), FreeCounts({0, 0, 220, 250}));
+}
+
+TEST_F(BacklogBoundsTest, DuringAPartitionALaneSharesTheBoundWithTheHiddenLanes) {
+  backlog.verifications_per_second = 10'000;
+  backlog.suspected_lane_count = 9;
+  EXPECT_EQ(compute_free_counts().back(), 6'000);
+  backlog.finalized_block_age = 250ms;
+  lane.admitted_count += 300;
+  EXPECT_EQ(compute_free_counts(), FreeCounts({0, 20, 60, 100}));
 }
 
 // As in a partition, a halt, and a stall of execution.
@@ -206,7 +324,9 @@ class SlowLinkTest : public ControllerTest, public testing::WithParamInterface<D
     for (const Instant end_time = now + duration; now < end_time;) {
       network.delay = now.time_since_epoch() / 300ms % 2 == 0 ? 2ms : GetParam();
       const Duration queue_delay = std::max(network.busy_end_time - now, 0us);
-      max_queue_delay = std::max(max_queue_delay, queue_delay);
+      max_block_age = std::max(max_block_age, now - block_time);
+      backlog.finalized_block_age = now - block_time;
+      if (queue_delay < 100ms && now - block_time >= queues[1].delay) block_time = now;
       backlog.quorum_round_trip = GetParam() + queue_delay;
       if (queue_delay >= 100ms) queues[1].busy_end_time = std::max(queues[1].busy_end_time, network.busy_end_time);
       offer_load(1'000, tick_interval);
@@ -222,29 +342,45 @@ class SlowLinkTest : public ControllerTest, public testing::WithParamInterface<D
     }
   }
 
-  Duration max_queue_delay{};
+  Instant block_time = now;
+  Duration max_block_age{};
 };
 INSTANTIATE_TEST_SUITE_P(, SlowLinkTest, testing::Values(2ms, 160ms, 200ms, 400ms));
 
 TEST_P(SlowLinkTest, RefusesNothingSoonAfterTheLinkRecovers) {
   ASSERT_EQ(run_link(100'000, 10s), 0);
   ASSERT_GT(run_link(100, 3s), 0);
+  ASSERT_EQ(grant.bottleneck, Stage::network);
   empty_link_queue();
   run_link(100'000, 7s);
   EXPECT_EQ(run_link(100'000, 2s), 0);
   EXPECT_EQ(grant.bottleneck, std::nullopt);
 }
 
+// Acknowledgements wait in the peers' queues too, so a slow link can look like one that delivers nothing.
+TEST_F(ControllerTest, ALinkThatDeliversNothingBoundsTheBacklogAndRefusesNothingOnceItRecovers) {
+  network.delay = 2ms;
+  queues[1].delay = 0ms;
+  offer_load(1'000, 1s);
+  network.busy_end_time = now + 5s;
+  offer_load(1'000, 5s);
+  EXPECT_LT(lane.admitted_count - lane.get_completed_count(Stage::network), 500);
+  offer_load(1'000, 20ms);
+  refused_count = 0;
+  offer_load(1'000, 1s);
+  EXPECT_EQ(refused_count, 0);
+}
+
 TEST_P(SlowLinkTest, PressureLastsWhileTheLinkStaysSlow) {
   run_link(100'000, 10s);
-  run_link(100, 20s);
-  max_queue_delay = {};
+  run_link(100, 10s);
+  ASSERT_GT(std::exchange(max_block_age, 0us), 3s);
   const int64_t start_count = lane.admitted_count;
   for (Duration duration{}; duration < 120s; duration += 100ms) {
     run_link(100, 100ms);
     ASSERT_EQ(grant.bottleneck, Stage::network);
   }
-  EXPECT_LT(max_queue_delay / 1ms, 3'000);
+  EXPECT_LT(max_block_age / 1ms, 3'000);
   EXPECT_GT(lane.admitted_count - start_count, 120 * 100 / 2);
 }
 

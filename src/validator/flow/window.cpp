@@ -13,6 +13,8 @@ constexpr Duration overdraft_lifetime = 250ms;
 constexpr int64_t min_size = 128;
 // Pressure ends once the limit has not been reached for this long.
 constexpr Duration pressure_duration = 300ms;
+// A lane that is late within this time of reaching its limit comes under pressure at once.
+constexpr Duration limit_memory = 1300ms;
 // Under pressure, the least rate is the first plus the second times the proven rate. The most is the third times the
 // completion rate.
 constexpr double min_orders_per_second = 50;
@@ -31,8 +33,12 @@ double convert_to_seconds(Duration duration) { return std::chrono::duration<doub
 Window::Window(const WindowOptions& options)
     : options_(options), completions_(min_response_time), received_orders_(options.received_time_constant) {}
 
-bool Window::is_late(Instant now) const {
-  return get_oldest_wait(now) - get_silence(now) > options_.late_queue_delay || is_silent(now);
+// Completions come in bunches. If each bunch ended the lateness, a lane with a standing queue would get a new open
+// window and a higher proven rate each time, and would take the capacity that the other lanes drain.
+void Window::update_lateness(Instant now) {
+  const Duration wait = get_oldest_wait(now);
+  is_late_ =
+      is_silent(now) || wait - get_silence(now) > options_.late_queue_delay || (is_late_ && wait > get_noise_delay());
 }
 
 bool Window::is_blocked(Instant now) const {
@@ -41,8 +47,9 @@ bool Window::is_blocked(Instant now) const {
 
 void Window::record_delay(Instant now, Duration delay) {
   measured_path_delay_ = std::min(measured_path_delay_, delay);
+  // A longer wait was a partition's, or its queue still shows in get_oldest_wait().
   if (const Duration wait = delay - get_path_delay(); wait > get_noise_delay())
-    drain_time_ = std::max(drain_time_, now + 2 * wait);
+    drain_time_ = std::max(drain_time_, now + 2 * std::min(wait, 2 * options_.stall_tolerance));
   period_min_delay_ = std::min(period_min_delay_, delay);
   max_queued_delay_ = std::max(max_queued_delay_, delay);
   if (!is_under_pressure(now) || delay <= get_target_delay() + options_.target_queue_delay / 2) {
@@ -86,7 +93,7 @@ void Window::record_progress(Instant now, Duration elapsed, const WindowInput& i
 // Late orders complete in bunches, which overstate the rate.
 void Window::update_proven_rate(Instant now, Duration elapsed) {
   const bool has_pressure = is_under_pressure(now);
-  if (!has_pressure && is_late(now)) return;
+  if (!has_pressure && is_late_) return;
   proven_rate_ = std::max({proven_rate_ * std::exp(-1.0 * elapsed / proven_rate_lifetime), get_mean_lane_rate(),
                            has_pressure ? 0.0 : completions_.get_rate()});
 }
@@ -98,16 +105,18 @@ Duration Window::estimate_queue_delay(Instant now) const {
 
 double Window::compute_open_size(Instant now) const {
   const auto max_size = static_cast<double>(input_.max_size);
-  if (!is_late(now)) return max_size;
+  if (!is_late_) return max_size;
   const double path_size = proven_rate_ * convert_to_seconds(get_path_delay());
   const double stall_size = proven_rate_ * convert_to_seconds(options_.stall_tolerance);
   const double full_size =
-      std::max(path_size + stall_size, static_cast<double>(timely_size_) + (is_silent(now) ? 0 : stall_size / 2));
+      std::max(path_size + stall_size + min_size,
+               static_cast<double>(timely_size_) + (is_silent(now) ? 0 : stall_size / 2 + min_size));
   // A queue that has lasted for twice the tolerance is a slight overload. It loses its room over as long again.
   const double late_ratio = 1.0 * (now - timely_time_) / (2 * options_.stall_tolerance);
-  const double size = std::lerp(full_size, path_size + proven_rate_ * convert_to_seconds(options_.late_queue_delay),
-                                std::clamp(late_ratio - 1, 0.0, 1.0));
-  return std::min(size + min_size, max_size);
+  const double size =
+      std::lerp(full_size, path_size + proven_rate_ * convert_to_seconds(options_.late_queue_delay) + min_size,
+                std::clamp(late_ratio - 1, 0.0, 1.0));
+  return std::min(size, max_size);
 }
 
 Duration Window::get_response_time() const { return min_response_time + 2 * get_target_delay(); }
@@ -120,7 +129,7 @@ double Window::compute_paced_rate(Instant now, Duration elapsed) const {
   const double gain = spare_seconds > 0
                           ? std::lerp(1, max_gain, std::min(spare_seconds / convert_to_seconds(queue_delay), 1.0))
                           : 1 + spare_seconds / convert_to_seconds(get_response_time());
-  const double min_rate = min_orders_per_second + (is_blocked(now) ? 0 : min_proven_rate_ratio * proven_rate_);
+  const double min_rate = is_blocked(now) ? 0 : min_orders_per_second + min_proven_rate_ratio * proven_rate_;
   if (input_.must_drain) return min_rate;
   // On a long path the completion rate lags, and the gain alone would take many seconds to find the capacity.
   const bool is_probing = get_oldest_wait(now) < queue_delay / 2 && is_limit_reached();
@@ -134,8 +143,11 @@ bool Window::is_limit_reached() const {
 }
 
 void Window::advance_paced_limit(Instant now, Duration elapsed) {
+  if (is_limit_reached()) limit_memory_end_time_ = now + limit_memory;
   if (is_limit_reached() || is_blocked(now) || input_.has_other_pressure) pressure_end_time_ = now + pressure_duration;
   const auto admitted = static_cast<double>(input_.admitted_count);
+  // An overdraft stands for queued orders. Repaying it after the queue has drained would only leave the path idle.
+  if (!input_.must_drain && get_oldest_wait(now) <= 0us) limit_ = std::max(limit_, admitted);
   // The overdraft of accounts below their share decays. That moves capacity to their lane from the other lanes.
   limit_ -= std::max(admitted - limit_, 0.0) * std::expm1(-1.0 * elapsed / overdraft_lifetime);
   limit_ = std::min(limit_ + paced_rate_ * convert_to_seconds(elapsed),
@@ -144,17 +156,18 @@ void Window::advance_paced_limit(Instant now, Duration elapsed) {
 
 AdmissionLimits Window::update_limits(Instant now, Duration elapsed, const WindowInput& input) {
   record_progress(now, elapsed, input);
+  update_lateness(now);
   update_proven_rate(now, elapsed);
   const bool has_pressure = is_under_pressure(now);
-  if (!is_late(now)) timely_size_ = get_size();
-  if (!is_late(now) || has_pressure) timely_time_ = now;
+  if (!is_late_) timely_size_ = get_size();
+  if (!is_late_ || has_pressure) timely_time_ = now;
   const double open_limit = static_cast<double>(input.completed_count) + compute_open_size(now);
   const double open_rate = proven_rate_ + get_mean_lane_rate() + min_orders_per_second;
   paced_rate_ = has_pressure ? compute_paced_rate(now, elapsed) : 0;
   if (has_pressure) advance_paced_limit(now, elapsed);
   limit_ = has_pressure ? std::min(limit_, open_limit) : open_limit;
   const bool is_full = limit_ <= static_cast<double>(input.admitted_count);
-  if (!has_pressure && (is_full || (input.has_other_pressure && is_late(now)))) {
+  if (!has_pressure && (is_full || (is_late_ && (input.has_other_pressure || now < limit_memory_end_time_)))) {
     pressure_end_time_ = now + pressure_duration;
     timely_size_ = get_size();
   }

@@ -68,7 +68,7 @@ class Window {
   int64_t get_size() const { return input_.admitted_count - input_.completed_count; }
   Duration get_silence(Instant now) const { return std::min(now - progress_time_, get_oldest_age(now)); }
   bool is_silent(Instant now) const { return get_silence(now) > get_path_delay() + options_.max_silence; }
-  bool is_late(Instant now) const;
+  void update_lateness(Instant now);
   bool is_limit_reached() const;
   bool is_blocked(Instant now) const;
   void record_progress(Instant now, Duration elapsed, const WindowInput& input);
@@ -94,9 +94,11 @@ class Window {
   Duration max_queued_delay_{};  // since then
   Instant drain_time_;           // of the longest recent queue, if it drains at half speed
 
+  bool is_late_ = false;
   Instant timely_time_;  // the last at which the lane was not late, or was under pressure
   int64_t timely_size_ = 0;
   Instant pressure_end_time_ = Instant::min();
+  Instant limit_memory_end_time_ = Instant::min();
   double paced_rate_ = 0;
   double limit_ = 0;  // of WindowInput::admitted_count, for Priority::excess_order
 };

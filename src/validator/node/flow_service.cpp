@@ -11,16 +11,24 @@ constexpr double max_expected_leader_push_ratio = 0.5;
 
 void FlowService::on_tick(Instant now, const protocol::Committee& committee) {
   const protocol::Height height = lanes_.get_finalized_height();
+  if (std::exchange(finalized_height_, height) != height) finalized_time_ = now;
+  const auto is_suspected = [this](const protocol::ValidatorInfo& validator) {
+    return validator.index != lanes_.get_own_lane() && context_.peers.is_impaired(validator.index);
+  };
   const flow::Backlog backlog{
       .lane_order_capacity = protocol::max_lane_bytes / sizeof(crypto::SealedEntry),
       .free_order_count = static_cast<int64_t>(lanes_.get_free_order_count()),
+      .unfinalized_order_count = lanes_.count_unfinalized_orders(committee.get_validators().size()),
       .direct_entries_per_second =
           static_cast<double>(context_.config.lanes.max_direct_bytes_per_second) / sizeof(crypto::SealedEntry),
       .verifications_per_second = verification_.estimate_capacity(),
       .unverified_order_count = static_cast<int64_t>(verification_.get_scheduler().get_undecided_order_count()),
       .unexecuted_block_count =
           static_cast<int64_t>((height - std::min(height, context_.ledger.get_status().executed_height)).value),
+      .finalized_height = height.value,
+      .finalized_block_age = now - finalized_time_,
       .lane_count = committee.get_validators().size(),
+      .suspected_lane_count = static_cast<size_t>(std::ranges::count_if(committee.get_validators(), is_suspected)),
       .quorum_round_trip = context_.peers.get_quorum_round_trip()};
   const flow::Grant grant = controller_.compute_grant(now, lanes_.update_progress(), backlog);
   context_.peers.set_own_network_delay(controller_.estimate_network_delay(now));

@@ -24,6 +24,8 @@ class FlowService {
   VerificationService& verification_;
   flow::Controller controller_;
   std::optional<flow::Stage> bottleneck_;
+  protocol::Height finalized_height_;
+  Instant finalized_time_;
 };
 
 }  // namespace tuvalo::node

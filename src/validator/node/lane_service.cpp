@@ -106,6 +106,7 @@ const flow::LaneProgress& LaneService::update_progress() {
 
 void LaneService::on_epoch_started(const protocol::CommitteePtr& committee) {
   identity_ = find_identity(*committee, context_.config.consensus_keys);
+  unfinalized_orders_.clear();
   lanes_.set_committee(committee, identity_.index, identity_.key);
   drain_.request();
 }
@@ -208,7 +209,9 @@ void LaneService::run_commands() {
       },
       [&](lanes::StoreBatch& store) {
         verification_.on_batch(store.batch);
-        progress_.received_count += static_cast<int64_t>(store.batch->body.get_order_count());
+        const auto order_count = static_cast<int64_t>(store.batch->body.get_order_count());
+        progress_.received_count += order_count;
+        unfinalized_orders_.add_batch(store.batch->header.lane, store.batch->header.sequence, order_count);
         handlers_.on_batch(store.batch);
         context_.ledger.append_batch(std::move(store.batch));
       },

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "flow/controller.hpp"
+#include "flow/unfinalized_orders.hpp"
 #include "lanes/lanes.hpp"
 #include "node/ingress_service.hpp"
 #include "node/verification_service.hpp"
@@ -46,6 +47,9 @@ class LaneService {
   protocol::Height get_finalized_height() const { return finalized_height_; }
   size_t get_free_order_count() const;
   const flow::LaneProgress& update_progress();
+  int64_t count_unfinalized_orders(size_t lane_count) {
+    return unfinalized_orders_.count_orders(lanes_.get_finalized_tips(), lane_count);
+  }
   void export_metrics() const;
 
  private:
@@ -72,6 +76,7 @@ class LaneService {
 
   std::deque<OwnBatch> own_batches_;
   flow::LaneProgress progress_;
+  flow::UnfinalizedOrders unfinalized_orders_;
   protocol::Height finalized_height_;
   std::optional<Instant> proposal_due_time_;
 };
