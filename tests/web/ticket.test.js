@@ -42,6 +42,20 @@ async function checkThatOrderIsBlocked(page, fields) {
   assert.equal(await page.locator("#activity tr").count(), rowCount);
 }
 
+/** `changes` replace fields of the stored record. */
+async function reloadWithDamagedRecord(page, changes) {
+  await waitForAccount(page);
+  await page.evaluate((fields) => {
+    const { put } = IDBObjectStore.prototype;
+    IDBObjectStore.prototype.put = function (record, key) {
+      this.transaction.addEventListener("complete", () => (window.isRecordDamaged = true));
+      return put.call(this, { ...record, ...fields }, key);
+    };
+  }, changes);
+  await waitUntil("the record is written", () => page.evaluate(() => window.isRecordDamaged));
+  await page.reload();
+}
+
 test("W23: an order executes once through a lost reply, a reload and a retyped size", async () => {
   const page = await cluster.openTrader(0);
   await loseOrderReply(page, { price: "98000", size: "0.01" });
@@ -150,19 +164,19 @@ test("an order that the browser cannot store is never sent", async () => {
 test("W31: a damaged record is replaced, and the page says so and lists the open orders", async () => {
   await cluster.runTerminal(0, "order place buy 0.01 BTCUSDC --price 98650");
   const page = await cluster.openTrader(0);
-  await waitForAccount(page);
-  await page.evaluate(() => {
-    const { put } = IDBObjectStore.prototype;
-    IDBObjectStore.prototype.put = function (record, key) {
-      this.transaction.addEventListener("complete", () => (window.isRecordDamaged = true));
-      return put.call(this, { ...record, actions: null }, key);
-    };
-  });
-  await waitUntil("the record is written", () => page.evaluate(() => window.isRecordDamaged));
-  await page.reload();
+  await reloadWithDamagedRecord(page, { actions: null });
   await waitForText(page, "action-notices", "was damaged");
   await page.getByRole("radio", { name: "Open orders" }).check();
   await waitForRow(page, "activity", "98,650.0");
+});
+
+test("W33: the page opens with a stored height above the chain's", { todo: "a known issue" }, async () => {
+  const page = await cluster.openTrader(0);
+  await reloadWithDamagedRecord(page, { resumeHeight: 10n ** 9n });
+  const isDecided = async () =>
+    (await page.textContent("#chain-state")) === "Live" || /below resumeAfter/.test(await page.textContent("#banner"));
+  await waitUntil("a validator has answered", isDecided);
+  assert.equal(await page.textContent("#chain-state"), "Live");
 });
 
 test("a stop that is sent into a halt has no outcome, and its drop gets a notice", async () => {

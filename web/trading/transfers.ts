@@ -31,7 +31,7 @@ type Progress = [label: string, className: string];
 const depositProgress: Record<Deposit["state"], Progress> = {
   signing: ["1 of 4: waiting for your wallet", "warning"],
   sent: ["2 of 4: sent", "warning"],
-  missing: ["Not found: check your wallet before you repeat it", "bad"],
+  missing: ["Not found: check your wallet", "bad"],
   included: ["3 of 4: waiting until its block is final", "warning"],
   final: ["4 of 4: the validators are crediting it", "warning"],
   credited: ["Credited", "good"],
@@ -44,9 +44,9 @@ function describeWithdrawal({ isPaid }: Withdrawal, report: WithdrawalReport | u
   if (report?.state === "paid") return ["4 of 4: paid, says a bridge, and not yet seen as final", "warning"];
   if (report?.state === "locked") return ["The bridge is locked: it waits for the validators", "bad"];
   if (report?.state === "payable" && report.has_failed_transfer)
-    return ["The token refused the payment: it will be tried again", "bad"];
+    return ["The token refused the payment for now", "bad"];
   if (report?.state === "payable" && report.paid_micro_usd > 0)
-    return ["3 of 4: paid in part, at the bridge's hourly or daily limit", "warning"];
+    return ["3 of 4: paid in part, at the bridge's limit", "warning"];
   if (report?.state === "payable") return ["3 of 4: ready to be paid", "warning"];
   if (report?.state === "waiting_for_checkpoint" && report.call_data)
     return ["1 of 4: signed, and waiting to be submitted", "warning"];
