@@ -13,6 +13,9 @@ class GatewayBot {
 
   // Sends requests for `duration` of simulated time.
   void trade_for(Duration duration);
+  // Each sends one request. The second needs a name that the first has had.
+  void place_order(const std::string& name);
+  void send_order_request(std::string_view route_name, const std::string& name, net::HttpFields fields = {});
   // Call these once every action has expired. The first checks the answers so far.
   void check_answers();
   // Pages through the lists. Without `has_missed_updates`, they must have every order with its status.
@@ -40,8 +43,6 @@ class GatewayBot {
   void send_request(std::string_view route_name, net::HttpFields fields,
                     std::function<void(const GatewayResult&)> on_reply);
   GatewayResult wait_for_reply(std::string_view route_name, const net::HttpFields& fields);
-  void place_order(const std::string& name);
-  void send_order_request(std::string_view route_name, const std::string& name, net::HttpFields fields = {});
   void add_report(const std::string& name, const boost::json::object& order);
   void read_chain();
   const ChainOrder* find_chain_order(const std::string& name);

@@ -22,7 +22,7 @@ class GatewaySimulation : public ClusterTest, public testing::WithParamInterface
     ASSERT_TRUE(wait_until([&] { return owner.get_saved_count() > 0; }));
     owner.stop_trading();
     const auto keys = crypto::TraderKeys::from_seed(crypto::hash_encoded("sim/trader", owner_host));
-    host.emplace(*cluster, owner_host + 1, keys, small_row_limits).start();
+    host.emplace(*cluster, owner_host + 1, keys, row_limits).start();
     bot.emplace(*cluster, *host, keys.get_account_id());
     run_for(1s);
   }
@@ -79,6 +79,20 @@ class GatewaySimulation : public ClusterTest, public testing::WithParamInterface
     EXPECT_LT(store.get_trades().size(), small_row_limits.retained_count + small_row_limits.min_batch_count);
   }
 
+  using Request = std::pair<std::string, net::HttpFields>;
+
+  void expect_errors(const std::vector<Request>& requests, gateway::ErrorCode code) {
+    const auto reply_count = std::make_shared<size_t>();
+    for (const auto& [route_name, fields] : requests) {
+      host->send_request(route_name, fields, [=, name = route_name](const GatewayResult& result) {
+        EXPECT_TRUE(!result && result.error().code == code) << name << ": " << gateway::format_body(result);
+        ++*reply_count;
+      });
+    }
+    ASSERT_TRUE(wait_until([&] { return *reply_count == requests.size(); }));
+  }
+
+  gateway::RowLimits row_limits = small_row_limits;
   std::optional<GatewayHost> host;
   std::optional<GatewayBot> bot;
   std::vector<GatewayDisk> backups;
@@ -97,6 +111,86 @@ TEST_P(GatewaySimulation, GivesNoWrongAnswerAfterGapsInTheUpdates) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, GatewaySimulation, testing::Range<uint64_t>(0, 6));
+
+class GatewayScenario : public GatewaySimulation {};
+
+// The order is in the network while a gateway without its record starts and synchronizes.
+TEST_P(GatewayScenario, AQueryWaitsForAnOrderWhoseRecordWasLost) {
+  start_gateway();
+  size_t late_order_count = 0;
+  for (const Duration delay : {300ms, 500ms, 700ms}) {
+    const std::string name = fmt::format("lost-{}", delay / 1ms);
+    GatewayDisk earlier_disk = host->disk.copy();
+    cluster->fabric.edit_conditions(owner_host + 1).extra_delay = delay;
+    bot->place_order(name);
+    run_for(10ms);
+    host->kill();
+    cluster->fabric.edit_conditions(owner_host + 1).extra_delay = {};
+    host->disk = std::move(earlier_disk);
+    host->start();
+    for (const Instant end_time = cluster->scheduler.get_now() + delay; cluster->scheduler.get_now() < end_time;) {
+      bot->send_order_request("GET /fapi/v1/order", name);
+      run_for(20ms);
+    }
+    bot->check_answers();
+    const size_t earlier_count = bot->get_accepted_count();
+    run_for(5s);
+    bot->check_answers();
+    late_order_count += bot->get_accepted_count() - earlier_count;
+  }
+  EXPECT_EQ(cluster->checker.get_violation(), "");
+  EXPECT_GT(late_order_count, 0);
+}
+
+TEST_P(GatewayScenario, RowsThatTheArchiveRemovedAreNotReportedAsAbsent) {
+  row_limits.max_archived_count = 10;
+  start_gateway();
+  bot->trade_for(1s);
+  const auto& orders = host->get_store().get_orders();
+  const auto ended = std::ranges::find_if(orders, [](const auto& entry) { return entry.second.has_ended(); });
+  ASSERT_NE(ended, orders.end());
+  const std::string order_id = std::to_string(ended->first);
+  bot->trade_for(15s);
+  run_for(5s);
+  expect_errors({{"GET /fapi/v1/order", {{"orderId", order_id}}},
+                 {"GET /fapi/v1/allOrders", {{"startTime", "1"}}},
+                 {"GET /fapi/v1/userTrades", {{"fromId", "1"}}},
+                 {"GET /fapi/v1/income", {{"startTime", "1"}}}},
+                gateway::ErrorCode::outcome_unknown);
+}
+
+// K13. The gateway loses its validators at each stage of its first start.
+TEST_P(GatewayScenario, AnAccountThatIsNotLoadedGivesNoAnswer) {
+  start_gateway();
+  const std::string symbol = cluster->genesis.markets.front().name;
+  const net::HttpFields named{{"symbol", symbol}, {"origClientOrderId", "earlier"}};
+  const std::vector<Request> requests{
+      {"GET /fapi/v1/openOrders", {}},
+      {"GET /fapi/v1/allOrders", {}},
+      {"GET /fapi/v1/userTrades", {}},
+      {"GET /fapi/v2/balance", {}},
+      {"GET /fapi/v1/order", named},
+      {"DELETE /fapi/v1/order", named},
+      {"POST /fapi/v1/order", {{"symbol", symbol}, {"side", "BUY"}, {"type", "MARKET"}, {"quantity", "1"}}}};
+  cluster->fabric.edit_conditions(owner_host + 1).extra_delay = 20ms;
+  for (Duration delay = 0ms;; delay += 40ms) {
+    host->kill();
+    host->disk = {};
+    cluster->fabric.heal_links();
+    host->start();
+    run_for(delay);
+    for (const Host& validator : cluster->hosts) cluster->fabric.cut_link(owner_host + 1, validator.id);
+    run_for(6s);
+    if (host->get_store().get_delivered_height()) {
+      EXPECT_GT(delay, 0ms);
+      return;
+    }
+    ASSERT_LT(delay, 2s);
+    expect_errors(requests, gateway::ErrorCode::unavailable);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, GatewayScenario, testing::Range<uint64_t>(0, 2));
 
 class GatewayDeterminism : public GatewaySimulation {};
 

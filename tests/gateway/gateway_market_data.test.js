@@ -60,6 +60,23 @@ test("market data", async (context) => {
     socket.close();
   });
 
+  await context.test("a book that is crossed, not sorted or in other units is refused", async () => {
+    const { bids, asks } = venue.book;
+    const makeLevels = (...prices) => prices.map((price) => [price, "1"]);
+    for (const [book, pattern] of [
+      [{ bids: makeLevels("100011") }, /crossed or not sorted/],
+      [{ bids: makeLevels("99.9"), asks: makeLevels("100.1") }, /units/],
+      [{ asks: makeLevels("100020", "100010") }, /crossed or not sorted/],
+    ]) {
+      Object.assign(venue.book, { bids, asks }, book);
+      const isRefused = async () => pattern.test((await readPublic(gateway, "depth?symbol=BTCUSDC")).msg);
+      await waitUntil(`${pattern}`, isRefused);
+    }
+    Object.assign(venue.book, { bids: makeLevels("-1"), asks });
+    await waitUntil("the ticker is omitted", async () => (await readPublic(gateway, "ticker/bookTicker")).length === 0);
+    venue.book.bids = bids;
+  });
+
   await context.test("a failed or malformed reply of the venue gives an error, not the last book", async () => {
     const waitForError = (pattern) =>
       waitUntil(`${pattern}`, async () => pattern.test((await readPublic(gateway, "depth?symbol=BTCUSDC")).msg));
@@ -91,8 +108,16 @@ test("market data", async (context) => {
     );
     assert.equal((await readPublic(lateGateway, "ticker/price"))[0].price, "100200.0");
     const socket = await openSocket(lateGateway, "/ws/btcusdc@ticker");
-    assert.equal((await waitForMessage(socket, "a ticker", Boolean)).c, "100200.0");
+    const ticker = await waitForMessage(socket, "a ticker", Boolean);
+    assert.deepEqual([ticker.o, ticker.h, ticker.l, ticker.c].map(Number), [100_000, 101_000, 99_000, 100_200]);
     socket.close();
+    for (const interval of ["30m", "1w"]) {
+      const candleSocket = await openSocket(lateGateway, `/ws/btcusdc@kline_${interval}`);
+      const { k: event } = await waitForMessage(candleSocket, "a candle", Boolean);
+      const [row] = await readPublic(lateGateway, `klines?symbol=BTCUSDC&interval=${interval}&startTime=${event.t}`);
+      assert.deepEqual([event.t, event.o, event.h, event.l, event.c], row.slice(0, 5));
+      candleSocket.close();
+    }
   });
 
   await context.test("the observer refuses an interval that it does not have", async () => {
@@ -106,5 +131,15 @@ test("market data", async (context) => {
     await stopProcess(observer);
     assert.equal((await readPublic(gateway, "klines?symbol=BTCUSDC&interval=1m")).at(-1)[4], "100200.0");
     assert.match((await readPublic(gateway, "klines?symbol=BTCUSDC&interval=1m&startTime=1")).msg, /has no candles/);
+  });
+
+  await context.test("known issue G66: without an observer, a candle that was sampled in part is refused", async () => {
+    const lateGateway = await devnet.startGateway(3);
+    const [[openTime]] = await waitUntil("the gateway has a sample", async () => {
+      const candles = await readPublic(lateGateway, "klines?symbol=BTCUSDC&interval=1w");
+      return candles.length > 0 && candles;
+    });
+    const reply = await readPublic(lateGateway, `klines?symbol=BTCUSDC&interval=1w&startTime=${openTime}`);
+    assert.throws(() => assert.equal(reply.code, -1007), { actual: undefined });
   });
 });

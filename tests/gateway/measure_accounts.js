@@ -1,14 +1,16 @@
-// Measures one gateway with many accounts: node tests/gateway/measure_accounts.js ACCOUNT_COUNT [ORDERS_PER_SECOND]
+// Measures one gateway with many accounts:
+// [VALIDATOR_COUNT=4] node tests/gateway/measure_accounts.js ACCOUNT_COUNT [ORDERS_PER_SECOND] [FILLED_ORDERS_PER_ACCOUNT...]
 import { readdir, readFile } from "node:fs/promises";
 import http from "node:http";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { Devnet, waitUntil } from "../harness/devnet.js";
+import { Devnet, runProgram, waitUntil } from "../harness/devnet.js";
 import { BID } from "./order_testing.js";
 import { SharedGateway } from "./shared_gateway.js";
 
-const [accountCount, orderRate = 500] = process.argv.slice(2).map(Number);
+const [accountCount, orderRate = 500, ...filledOrderCounts] = process.argv.slice(2).map(Number);
 const LOAD_SECONDS = 10;
+const BATCH_SIZE = 50;
 const agent = new http.Agent({ keepAlive: true });
 
 async function mapInParallel(items, callback) {
@@ -27,6 +29,7 @@ async function readUsage(pid) {
   const [userTicks, systemTicks] = (await readFile(`/proc/${pid}/stat`, "utf8")).split(" ").slice(13, 15).map(Number);
   return {
     peakMemoryMb: Math.round(getField("VmHWM") / 1024),
+    memoryMb: Math.round(getField("VmRSS") / 1024),
     threadCount: getField("Threads"),
     fileCount: (await readdir(`/proc/${pid}/fd`)).length,
     cpuSeconds: (userTicks + systemTicks) / 100,
@@ -73,16 +76,24 @@ async function sendLoad(accounts) {
   return { p50Ms: getQuantile(0.5), p99Ms: getQuantile(0.99), errorCount };
 }
 
-const devnet = await Devnet.start(
-  "--validators",
-  4,
-  "--traders",
-  accountCount,
-  "--markets",
-  2,
-  "--proof-profile",
-  "none",
-);
+// Each order fills against one of the neighbouring account.
+async function fillOrders(shared, accounts, orderCount) {
+  const errorCounts = {};
+  for (let round = 0; round < orderCount / BATCH_SIZE; ++round) {
+    await mapInParallel(accounts, async (account, index) => {
+      const order = { ...BID, side: (index + round) % 2 ? "BUY" : "SELL", price: "100000", quantity: "0.001" };
+      const batchOrders = JSON.stringify(Array(BATCH_SIZE).fill(order));
+      const replies = await account.call("POST", "/fapi/v1/batchOrders", { batchOrders });
+      for (const { code } of [replies].flat()) if (code) errorCounts[code] = (errorCounts[code] ?? 0) + 1;
+    });
+  }
+  await sleep(3000);
+  const tradeCount = (await accounts[0].call("GET", "/fapi/v1/userTrades", { limit: 1500 })).length;
+  return { errorCounts, tradeCount, diskMb: parseInt(await runProgram("du", ["-sm", shared.getDataPath("")])) };
+}
+
+const size = ["--validators", process.env.VALIDATOR_COUNT ?? 4, "--observers", 0, "--traders", accountCount];
+const devnet = await Devnet.start(...size, "--markets", 2, "--proof-profile", "none");
 const shared = await SharedGateway.create(devnet);
 try {
   const names = Array.from({ length: accountCount }, (_, index) => `trader-${index}`);
@@ -91,6 +102,8 @@ try {
   await sleep(3000);
   await measurePhase("idle", shared, () => sleep(5000));
   const accounts = await mapInParallel(names, (name) => shared.readAccount(name));
+  for (const count of filledOrderCounts)
+    await measurePhase(`${count} more filled orders each`, shared, () => fillOrders(shared, accounts, count));
   await measurePhase("load", shared, () => sendLoad(accounts));
   const stopTime = performance.now();
   console.log("stop", JSON.stringify({ code: await shared.stop(), ms: Math.round(performance.now() - stopTime) }));

@@ -48,6 +48,16 @@ TEST_F(CandleIndexTest, SelectsWholeCandlesFromEitherEnd) {
   EXPECT_THAT(read_candles({3, minute_ms}), testing::IsEmpty());
 }
 
+TEST_F(CandleIndexTest, ASettlementPriceIsTheLastMark) {
+  add_heights(1, 2);
+  using protocol::MarketState;
+  index->add_prices({.height = protocol::Height(3), .time_ms = 30 * minute_ms},
+                    {.market_states = {{1, MarketState::settled, Price(2)}, {2, MarketState::delisted, Price(3)}}});
+  require_value(index->commit({}));
+  EXPECT_THAT(read_candles({1, hour_ms}), ElementsAre(Candle{0, Price(5), Price(9), Price(2), Price(2)}));
+  EXPECT_EQ(read_candles({2, hour_ms}).at(0).close, Price(100));
+}
+
 TEST_F(CandleIndexTest, EarlierHeightsCanFollowLaterOnes) {
   add_heights(5, 9);
   index.reset();

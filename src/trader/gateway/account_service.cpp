@@ -120,9 +120,9 @@ Result<> AccountService::open_journal(const Path& directory, const crypto::Secre
   // The directory's name is from release 0.5.0, in which it held only ids.
   open_archive_ = std::bind_front(RowArchive::open, std::cref(environment_.platform), directory / "used-ids", key);
   environment_.statement.set_directory(directory / "statement", key);
-  if (const uint64_t batch_count = store_.get_archived_batch_count(); batch_count > 0) {
+  if (store_.get_archived_batch_count() > 0) {
     const auto add_advice = [&](const Error& error) { return make_damaged_journal_error(error.message, directory); };
-    archive_ = TUVALO_TRY(open_archive_(batch_count).map_error(add_advice));
+    archive_ = TUVALO_TRY(open_archive_(ArchiveExtent::create(store_)).map_error(add_advice));
   }
   apply(GatewayStarted{previous.chain_id, account_,
                        choose_first_order_id(previous.next_order_id, get_time_us(), get_random())});

@@ -114,6 +114,8 @@ class AccountService final : private AccountListener {
                                                            ErrorCode unseen_code = ErrorCode::outcome_unknown);
   // Fails if the chain may have accepted an order with `id`, which the store lacks.
   [[nodiscard]] ApiResult<> check_unused_chain_id(protocol::ClientOrderId id);
+  // Fails if the gateway may have had an order with `id`, and keeps it no longer.
+  [[nodiscard]] ApiResult<> check_unevicted_id(LocalOrderId id) const;
   // Fails while a name that the journal shows as unused may belong to an order that it lacks.
   [[nodiscard]] ApiResult<> check_unused_names() const;
   bool needs_outage_acknowledgement() const;
@@ -254,7 +256,7 @@ class AccountService final : private AccountListener {
   protocol::AccountId account_{};
   Journal journal_;
   OrderStore store_;
-  std::function<Result<std::shared_ptr<RowArchive>>(uint64_t batch_count)> open_archive_;
+  std::function<Result<std::shared_ptr<RowArchive>>(ArchiveExtent)> open_archive_;
   std::shared_ptr<RowArchive> archive_;
   std::list<Order> loaded_orders_;  // The last that were read from the archive.
   Instant next_archival_time_;

@@ -67,6 +67,18 @@ ApiResult<const Order*> AccountService::resolve_order_name(const std::string& na
   return store_.find_order_by_name(name);
 }
 
+ApiResult<> AccountService::check_unevicted_id(LocalOrderId id) const {
+  if (id < OrderStore::min_order_id || id >= store_.get_next_order_id()) return {};
+  const auto has_id = [id](const MissingRows& rows) { return id > rows.previous_id && id <= rows.max_id; };
+  const std::optional<MissingRows> removed = archive_ ? archive_->find_removed_orders() : std::nullopt;
+  const bool is_evicted = std::ranges::any_of(store_.get_evicted_rows().ranges, [&](const auto& entry) {
+    return entry.first.first == RowKind::order && has_id(entry.second);
+  });
+  if (!is_evicted && !(removed && has_id(*removed))) return {};
+  return make_api_error(ErrorCode::outcome_unknown,
+                        "Order {} has ended, and the gateway keeps only newer ones. The statement has its fills.", id);
+}
+
 ApiResult<> AccountService::check_unused_chain_id(protocol::ClientOrderId id) {
   if (!store_.is_unseen_chain_id(id) && !TUVALO_TRY(find_archived_id(id)).is_used) {
     if (!store_.may_be_omitted_from_runs(id))
@@ -101,31 +113,31 @@ void AccountService::acknowledge_outage() {
 // The store takes the ids of archived orders for those of orders that it has never seen.
 void AccountService::find_unlisted_orders_in_archive() {
   if (!archive_) return;
-  ArchivedOrdersFound record;
-  for (const protocol::ClientOrderId id : store_.get_unlisted_chain_ids()) {
-    if (check_archive_read(archive_->has_accepted_order(id)).value_or(false)) record.chain_ids.push_back(id);
-  }
-  apply(record);
+  const auto found_ids =
+      check_archive_read(archive_->select_accepted_ids(store_.get_unlisted_chain_ids(), ArchiveExtent::create(store_)));
+  if (found_ids) apply(ArchivedOrdersFound{*found_ids});
 }
 
 // The rows leave the store only once the archive has them durably.
 void AccountService::start_archival() {
-  const RowLimits& limits = environment_.platform.row_limits;
+  if (connection_ == nullptr) return;
+  const RowLimits limits = environment_.platform.row_limits.divide_memory(connection_->get_account_count());
   const Instant now = get_now();
   if (store_.get_longest_list_size() < limits.retained_count + limits.min_batch_count) return;
   if (is_archiving_ || has_failed_ || !is_ready_ || is_reloading() || now < next_archival_time_) return;
   // A recovery sums the trades that follow its statement.
   const protocol::Height max_trade_height =
       history_recovery_ ? history_recovery_->query.height : protocol::Height(UINT64_MAX);
-  const auto batch = std::make_shared<const RowBatch>(store_.select_final_rows(
+  const auto batch = std::make_shared<RowBatch>(store_.select_final_rows(
       {limits.retained_count, limits.max_batch_count, get_status().height, get_time_ms(), max_trade_height}));
   if (batch->get_longest_list_size() < limits.min_batch_count) {
     next_archival_time_ = now + archival_retry_delay;
     return;
   }
   is_archiving_ = true;
+  batch->id = get_random().generate_u64();
   environment_.compaction_runner.post([this, batch, opened = archive_, index = store_.get_archived_batch_count()] {
-    const Result<std::shared_ptr<RowArchive>> archive = opened ? opened : open_archive_(index);
+    const Result<std::shared_ptr<RowArchive>> archive = opened ? opened : open_archive_({});
     const Result<> added = archive.and_then([&](const auto& target) { return target->add_batch(index, *batch); });
     environment_.loop.post(
         [this, batch, archive, added] { added ? finish_archival(*archive, *batch) : fail(added.error()); });

@@ -1,8 +1,7 @@
 // Candles and tickers of the oracle's prices. The gateway has those since it started, and asks the observer for more.
 #include "gateway/market_data_service.hpp"
-#include "gateway/paging.hpp"
+#include "gateway/observed_candles.hpp"
 #include "gateway/routes.hpp"
-#include "gateway/upstream.hpp"
 #include "gateway/view_format.hpp"
 
 namespace tuvalo::gateway {
@@ -30,43 +29,12 @@ struct CandleRequest {
 
 using CandleHandler = std::function<ApiResult<json::value>(const std::vector<CandleRequest>&)>;
 
-// The observer's candle has the whole interval up to its height, and the gateway's has the newest prices.
-std::vector<Candle> merge_series(const std::vector<Candle>& observed, const std::vector<Candle>& sampled,
-                                 uint64_t interval_ms, uint64_t observed_time_ms) {
-  std::map<uint64_t, Candle> candles;
-  for (const Candle& candle : observed) candles.emplace(candle.time_ms, candle);
-  for (const Candle& candle : sampled) {
-    const auto [entry, is_new] = candles.emplace(candle.time_ms, candle);
-    if (!is_new && candle.time_ms + interval_ms > observed_time_ms) entry->second = join_candles(entry->second, candle);
-  }
-  std::vector<Candle> merged;
-  merged.reserve(candles.size());
-  for (const auto& [time_ms, candle] : candles) merged.push_back(candle);
-  return merged;
-}
-
 // Leaves `request` as it is if the observer fails.
 void add_observed_candles(Upstream& observer, CandleRequest& request, uint64_t now_ms) {
-  const Page& page = request.page;
-  if (page.get_end_index() > api::max_candle_count) return;
-  const ApiResult<json::value> reply = observer.fetch_json(
-      fmt::format("/v1/explorer/candles?market={}&interval_ms={}&count={}&to_ms={}{}", request.market,
-                  request.interval_ms, page.get_end_index(), std::min(page.end_time_ms, now_ms),
-                  page.has_start ? fmt::format("&from_ms={}", std::min(page.start_time_ms, now_ms + 1)) : ""));
-  if (!reply) return;
-  try {
-    std::vector<Candle> observed;
-    for (const json::value& row : reply->at("candles").as_array()) {
-      const auto get_price = [&](const char* name) { return protocol::Price(row.at(name).to_number<int64_t>()); };
-      observed.push_back({row.at("time_ms").to_number<uint64_t>(), get_price("open_ticks"), get_price("high_ticks"),
-                          get_price("low_ticks"), get_price("close_ticks")});
-    }
-    const auto observed_time_ms = reply->at("indexed_time_ms").to_number<uint64_t>();
-    request.is_complete = reply->at("first_height") == 1 && observed_time_ms + max_observer_lag_ms >= now_ms;
-    request.keep_leading_candles(merge_series(observed, request.candles, request.interval_ms, observed_time_ms));
-  } catch (const std::exception&) {
-    request.is_complete = false;
-  }
+  const auto observed = fetch_candles(observer, request.market, request.interval_ms, request.page, now_ms);
+  if (!observed) return;
+  request.is_complete = observed->has_first_block && observed->indexed_time_ms + max_observer_lag_ms >= now_ms;
+  request.keep_leading_candles(observed->merge_samples(request.candles));
 }
 
 // Calls `describe` with the candles of each request, on a thread where it delays no order.

@@ -5,6 +5,7 @@
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/table.h>
 
+#include "gateway/transient_files.hpp"
 #include "storage/rocksdb_options.hpp"
 
 namespace tuvalo::gateway {
@@ -13,6 +14,7 @@ namespace {
 constexpr size_t cache_bytes = 128 << 20;
 constexpr double filter_bits_per_key = 10;
 constexpr size_t small_write_buffer_bytes = 256 << 10;
+constexpr size_t small_file_buffer_bytes = 4 << 10;
 constexpr int small_open_file_count = 32;
 
 // Nearly every lookup is for a new client order id, which the filters answer without a read of the disk.
@@ -25,18 +27,24 @@ rocksdb::Options make_options(bool is_small) {
   table.block_cache = shared_cache;
   rocksdb::Options options = storage::make_rocksdb_options();
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
-  options.memtable_whole_key_filtering = true;
-  options.memtable_prefix_bloom_size_ratio = 0.02;
   if (is_small) {
+    options.env = &get_transient_file_environment();
+    options.compaction_style = rocksdb::kCompactionStyleUniversal;  // Each write makes a small file.
+    options.writable_file_max_buffer_size = small_file_buffer_bytes;
+    options.table_cache_numshardbits = 0;
+    options.stats_dump_period_sec = options.stats_persist_period_sec = 0;
     options.write_buffer_size = small_write_buffer_bytes;
     options.max_open_files = small_open_file_count;
+  } else {
+    options.memtable_whole_key_filtering = true;
+    options.memtable_prefix_bloom_size_ratio = 0.02;
   }
   return options;
 }
 
 class RocksDatabase final : public Database {
  public:
-  explicit RocksDatabase(storage::Path directory) : directory_(std::move(directory)) {}
+  RocksDatabase(storage::Path directory, bool is_small) : directory_(std::move(directory)), is_small_(is_small) {}
   // Closing flushes the write-ahead log, and RocksDB asserts that a file is not written after a failure.
   ~RocksDatabase() override {
     if (has_failed_write_) std::ignore = database_.release();
@@ -55,7 +63,12 @@ class RocksDatabase final : public Database {
       TUVALO_TRY(check_status(value ? batch.Put(key, *value) : batch.Delete(key)));
     rocksdb::WriteOptions options;
     options.sync = true;
-    const rocksdb::Status status = database_->Write(options, &batch);
+    rocksdb::Status status = database_->Write(options, &batch);
+    if (status.ok() && is_small_) {
+      rocksdb::FlushOptions flush_options;
+      flush_options.wait = false;
+      status = database_->Flush(flush_options);
+    }
     has_failed_write_ = !status.ok();
     return check_status(status);
   }
@@ -75,6 +88,7 @@ class RocksDatabase final : public Database {
   }
 
   storage::Path directory_;
+  bool is_small_;
   std::unique_ptr<rocksdb::DB> database_;
   bool has_failed_write_ = false;
 };
@@ -91,7 +105,7 @@ Result<std::shared_ptr<Database>> open_rocksdb(const storage::Path& directory, b
     const storage::StorageResult<> created = storage::get_posix_file_system().create_directory(directory);
     if (!created) return make_error("{}", created.error().message);
   }
-  auto database = std::make_shared<RocksDatabase>(directory);
+  auto database = std::make_shared<RocksDatabase>(directory, is_small);
   TUVALO_TRY(database->open(options));
   return database;
 }

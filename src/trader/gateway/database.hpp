@@ -23,7 +23,7 @@ class Database {
 // With `is_new` the database starts empty. Otherwise it must exist.
 using DatabaseOpener = std::function<Result<std::shared_ptr<Database>>(const storage::Path& directory, bool is_new)>;
 
-// With `is_small` it has a short write buffer and few open files, for a process that opens thousands.
+// With `is_small` it keeps no write buffer and no open file, for a process that opens thousands.
 [[nodiscard]] Result<std::shared_ptr<Database>> open_rocksdb(const storage::Path& directory, bool is_new,
                                                              bool is_small);
 

@@ -202,6 +202,7 @@ class Gateway {
     server_ = TUVALO_TRY(net::start_http_server(
         make_server_options(config_),
         std::bind_front(&Dispatcher::handle, Dispatcher(options_, router_, streams_, runtime_.get_clock()))));
+    if (observer_) market_data_.set_observer(*observer_);
     // The lock of this journal keeps a second gateway out of the data directory.
     TUVALO_TRY(market_data_.start(config_.data_directory / "markets"));
     connection_.start();

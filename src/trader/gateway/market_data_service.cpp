@@ -2,11 +2,15 @@
 
 #include <spdlog/spdlog.h>
 
+#include "gateway/observed_candles.hpp"
+
 namespace tuvalo::gateway {
 
 constexpr Duration backfill_timeout = 2s;
 // An hour takes up to 30 requests, so this bounds the load on the node.
 constexpr Duration backfill_interval = 250ms;
+constexpr uint64_t max_sample_gap_ms = 3'000;
+constexpr uint64_t observer_retry_delay_ms = 1'000;
 
 MarketDataService::MarketDataService(JournalEnvironment disk, TaskRunner& loop, const Clock& clock, StreamHub& streams)
     : loop_(loop),
@@ -69,14 +73,48 @@ void MarketDataService::on_markets(const MarketsPtr& markets) {
   const uint64_t now_ms = clock_.get_wall_time_ms();
   if (previous_markets_ && now_ms / hour_ms > previous_time_ms_ / hour_ms + 1)
     sampled_time_ms_ = now_ms - now_ms % hour_ms;
+  if (now_ms > previous_time_ms_ + max_sample_gap_ms) {
+    sampling_start_time_ms_ = now_ms;
+    observer_reads_.clear();
+  }
   price_history_.add_prices(*markets);
   for (const Market& market : markets->get_all()) {
     for (const MarketHistory::Record& record : history_.add_sample(market, now_ms)) journal_.append(encode(record));
   }
   journal_.start_sync([] {});
   for (const std::string& name : streams_.list_market_topics()) publish_topic(name, *markets, now_ms);
+  for (const Market& market : markets->get_all()) {
+    const auto read = observer_reads_.find(market.id);
+    if (read == observer_reads_.end() || read->second.has_ended)
+      published_times_ms_[market.id] = market.status.oracle_time_ms;
+  }
   previous_markets_ = markets;
   previous_time_ms_ = now_ms;
+}
+
+bool MarketDataService::request_earlier_candles(protocol::MarketId market, uint64_t now_ms) {
+  if (observer_ == nullptr) return true;
+  ObserverRead& read = observer_reads_[market];
+  if (now_ms < read.retry_time_ms) return read.has_ended;
+  const ApiResult<> posted = observer_->post_task([this, market, now_ms, start_time_ms = sampling_start_time_ms_] {
+    // They cover a ticker's window, and the current candle of every interval.
+    const auto fetch = [&](uint64_t interval_ms, uint64_t duration_ms) {
+      const Page page{.end_time_ms = now_ms, .row_count = duration_ms / interval_ms + 1};
+      return fetch_candles(*observer_, market, interval_ms, page, now_ms);
+    };
+    loop_.post([=, this, minutes = fetch(api::minute_ms, api::day_ms), hours = fetch(api::hour_ms, api::week_ms)] {
+      if (start_time_ms != sampling_start_time_ms_) return;
+      const bool has_candles = minutes && hours;
+      if (has_candles) {
+        history_.add_observed_candles(market, *minutes);
+        history_.add_observed_candles(market, *hours);
+      }
+      const bool is_complete = has_candles && minutes->indexed_time_ms >= start_time_ms;
+      observer_reads_[market] = {true, is_complete ? UINT64_MAX : clock_.get_wall_time_ms() + observer_retry_delay_ms};
+    });
+  });
+  if (posted) read.retry_time_ms = UINT64_MAX;
+  return read.has_ended;
 }
 
 void MarketDataService::publish_topic(const std::string& name, const Markets& markets, uint64_t now_ms) {
@@ -88,6 +126,8 @@ void MarketDataService::publish_topic(const std::string& name, const Markets& ma
   json::array events;
   for (const Market& market : markets.get_all()) {
     if (!topic.symbol.empty() && !is_equal_ignoring_case(topic.symbol, market.parameters.name)) continue;
+    const bool needs_candles = topic.kind != MarketTopic::Kind::mark_price && topic.kind != MarketTopic::Kind::contract_info;
+    if (needs_candles && !request_earlier_candles(market.id, now_ms)) continue;
     if (std::optional<json::object> event = describe_event(topic, market, now_ms)) events.push_back(std::move(*event));
   }
   if (topic.kind == MarketTopic::Kind::mark_price && topic.symbol.empty() && !events.empty()) {
@@ -111,13 +151,13 @@ std::optional<json::object> MarketDataService::describe_event(const MarketTopic&
     return describe_ticker_event(history_.list_candles(market.id, ticker_interval_ms, now_ms - api::day_ms), market,
                                  now_ms);
   const uint64_t interval_ms = *parse_interval_ms(topic.interval);
-  const std::vector<Candle> candles = history_.list_candles(market.id, interval_ms, now_ms - 2 * interval_ms);
+  const auto published = published_times_ms_.find(market.id);
+  const uint64_t time_ms = published != published_times_ms_.end() ? published->second : market.status.oracle_time_ms;
+  const std::vector<Candle> candles = history_.list_candles(market.id, interval_ms, get_open_time_ms(time_ms, interval_ms));
   if (candles.empty()) return std::nullopt;
-  // The first sample of a candle closes the one before it.
-  const bool is_closed = candles.size() > 1 && previous_markets_ &&
-                         previous_markets_->get_market(market.id).status.oracle_time_ms < candles.back().time_ms;
-  json::object event =
-      describe_candle_event(candles[candles.size() - (is_closed ? 2 : 1)], topic.interval, is_closed, market, now_ms);
+  // The first sample of a candle closes the one before it, however long ago that was.
+  const bool is_closed = candles.size() > 1;
+  json::object event = describe_candle_event(candles.front(), topic.interval, is_closed, market, now_ms);
   if (topic.kind == MarketTopic::Kind::candle) event["e"] = "kline";
   return event;
 }

@@ -32,6 +32,30 @@ ApiResult<uint64_t> parse_interval_ms(std::string_view text) {
                                 std::equal_to());  // "1M" is a month.
 }
 
+std::vector<Candle> ObservedCandles::merge_samples(const std::vector<Candle>& sampled) const {
+  std::map<uint64_t, Candle> candles_by_time;
+  for (const Candle& candle : candles) candles_by_time.emplace(candle.time_ms, candle);
+  for (const Candle& candle : sampled) {
+    const auto [entry, is_new] = candles_by_time.emplace(candle.time_ms, candle);
+    if (!is_new && candle.time_ms + interval_ms > indexed_time_ms) entry->second = join_candles(entry->second, candle);
+  }
+  std::vector<Candle> merged;
+  merged.reserve(candles_by_time.size());
+  for (const auto& [time_ms, candle] : candles_by_time) merged.push_back(candle);
+  return merged;
+}
+
+void MarketHistory::add_observed_candles(protocol::MarketId market, const ObservedCandles& observed) {
+  const bool has_minutes = observed.interval_ms == minute_ms;
+  std::deque<Candle>& parts = has_minutes ? series_[market].minutes : series_[market].hours;
+  if (parts.empty()) return;
+  std::vector<Candle> merged = observed.merge_samples({parts.begin(), parts.end()});
+  // A later candle would hide the next samples.
+  std::erase_if(merged, [&](const Candle& candle) { return candle.time_ms > parts.back().time_ms; });
+  const size_t candle_count = std::min(merged.size(), has_minutes ? max_minute_count : max_hour_count);
+  parts.assign(merged.end() - static_cast<ptrdiff_t>(candle_count), merged.end());
+}
+
 std::vector<MarketHistory::Record> MarketHistory::add_sample(const Market& market, uint64_t now_ms) {
   const protocol::MarketStatus& status = market.status;
   const protocol::Price price = status.oracle_price;

@@ -21,6 +21,16 @@ struct CandleClosed {
   TUVALO_FIELDS(market, candle)
 };
 
+struct ObservedCandles {
+  uint64_t interval_ms = 0;
+  uint64_t indexed_time_ms = 0;
+  bool has_first_block = false;
+  std::vector<Candle> candles{};
+
+  // An observed candle has its whole interval up to `indexed_time_ms`, and a sampled one has the newest prices.
+  std::vector<Candle> merge_samples(const std::vector<Candle>& sampled) const;
+};
+
 struct FundingRate {
   uint64_t time_ms = 0;
   protocol::MarketId market = 0;
@@ -43,6 +53,8 @@ class MarketHistory {
   // Returns the records that make the change durable.
   std::vector<Record> add_sample(const Market& market, uint64_t now_ms);
   void apply(const Record& record);
+  // `observed` has minutes or hours. The change is not durable.
+  void add_observed_candles(protocol::MarketId market, const ObservedCandles& observed);
 
   // Those that open from `start_time_ms` on, ascending. An interval without a sample has no candle.
   std::vector<Candle> list_candles(protocol::MarketId market, uint64_t interval_ms, uint64_t start_time_ms = 0) const;

@@ -60,6 +60,7 @@ ApiResult<const Order*> find_order(AccountService& account, const Parameters& pa
                             "The journal has no record of order {} from before a restart. Use its client order id.",
                             id);
     }
+    if (order == nullptr) TUVALO_TRY(account.check_unevicted_id(id));
     if (order == nullptr) TUVALO_TRY(account.check_unused_chain_id(id));
     // Clients send names of their own for orders that others placed, so only the name of another order is a conflict.
     if (order != nullptr && name && *name != order->name &&

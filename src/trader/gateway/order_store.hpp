@@ -340,7 +340,8 @@ struct RowsArchived {
   uint64_t trade_count = 0;
   uint64_t income_count = 0;
   std::vector<protocol::ClientOrderId> used_ids;
-  TUVALO_FIELDS(order_ids, trade_count, income_count, used_ids)
+  uint64_t batch_id = 0;
+  TUVALO_FIELDS(order_ids, trade_count, income_count, used_ids, batch_id)
 };
 // Follows UsedIdsLoaded. The RowArchive has the orders with these ids.
 struct ArchivedOrdersFound {
@@ -359,6 +360,7 @@ struct RowBatch {
   std::vector<Trade> trades{};
   std::vector<Income> incomes{};
   std::vector<protocol::ClientOrderId> used_ids{};  // Of accepted orders that the gateway has never had.
+  uint64_t id = 0;  // Random, so it tells apart the batches that were written with one index.
 
   size_t get_longest_list_size() const {
     return std::max({orders.size(), trades.size(), incomes.size(), used_ids.size()});
@@ -441,6 +443,7 @@ class OrderStore {
   bool is_uncertain_name(std::string_view name) const;
   const std::set<protocol::ClientOrderId>& get_unlisted_chain_ids() const { return unlisted_chain_ids_; }
   uint64_t get_archived_batch_count() const { return archived_batch_count_; }
+  uint64_t get_batch_id_sum() const { return batch_id_sum_; }
   uint64_t get_acknowledged_batch_count() const { return acknowledged_batch_count_; }
   std::optional<uint64_t> find_next_trade_id(const HistoryGap& gap) const;
   // Present if orders began and ended in a history gap, and only their ids are known.
@@ -574,6 +577,7 @@ class OrderStore {
   EvictedRows evicted_rows_;
   std::optional<MissingRows> misdated_orders_;
   uint64_t acknowledged_batch_count_ = 0;
+  uint64_t batch_id_sum_ = 0;  // Of the archived batches, modulo 2^64.
 
   std::set<LocalOrderId> unended_ids_;
   boost::unordered_flat_map<std::string, LocalOrderId> ids_by_name_;

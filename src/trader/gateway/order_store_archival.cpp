@@ -60,7 +60,7 @@ RowBatch OrderStore::select_final_rows(const ArchivalQuery& query) const {
 
 std::optional<RowsArchived> OrderStore::make_archival_record(const RowBatch& batch) const {
   if (!starts_with_rows(trades_, batch.trades) || !starts_with_rows(incomes_, batch.incomes)) return std::nullopt;
-  RowsArchived record{{}, batch.trades.size(), batch.incomes.size(), batch.used_ids};
+  RowsArchived record{{}, batch.trades.size(), batch.incomes.size(), batch.used_ids, batch.id};
   for (const Order& archived : batch.orders) {
     if (orders_.at(archived.id) != archived) return std::nullopt;
     record.order_ids.push_back(archived.id);
@@ -74,6 +74,7 @@ void OrderStore::apply_record(const RowsArchived& record) {
   for (HistoryGap& gap : history_gaps_) gap.next_trade_id = find_next_trade_id(gap);
   erase_oldest_rows(trades_, record.trade_count);
   erase_oldest_rows(incomes_, record.income_count);
+  batch_id_sum_ += record.batch_id;
   apply_record(UsedIdsArchived{record.used_ids});
 }
 

@@ -177,6 +177,20 @@ TEST_F(OutageTest, AnOrderStaysInTheStoreWhileItsFillsOrItsAcceptanceAreUnknown)
   EXPECT_TRUE(store.find_order(2)->is_acceptance_unknown);
 }
 
+// Only a checkpoint of release 0.5.0 has such ids. They follow the runs of used ids.
+TEST_F(OutageTest, TheNameOfAnEvictedOrderOfUnknownAcceptanceStaysUncertain) {
+  const std::vector<UsedIdRun> runs{{0x4142'4344'4546'4748, 0x4142'4344'4546'4749}};
+  store.apply(UsedIdsLoaded{runs});
+  std::string checkpoint(to_text(store.encode_checkpoint()));
+  const Bytes without_id = encode(runs, std::set<ClientOrderId>());
+  const Bytes with_id = encode(runs, std::set{derive_chain_order_id("unknown")});
+  checkpoint.replace(checkpoint.find(to_text(without_id)), without_id.size(), to_text(with_id));
+  store = OrderStore::decode_checkpoint(to_bytes(checkpoint)).value();
+  archive_rows(0);
+  EXPECT_TRUE(store.is_uncertain_name("unknown"));
+  EXPECT_FALSE(store.is_uncertain_name("dropped"));
+}
+
 TEST_F(OutageTest, AnArchivedOrderIsNotMissingAfterAGap) {
   open(1);
   save({make_fill(1, 1'000, 10, 0)});

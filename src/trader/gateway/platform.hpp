@@ -19,6 +19,17 @@ struct RowLimits {
   size_t max_batch_count = 4'096;
   size_t page_count = 256;                   // Of one encrypted value of the archive.
   uint64_t max_archived_count = 10'000'000;  // Past it, the archive removes its oldest pages.
+  size_t shared_count = 400'000;             // In the memory of all accounts together.
+
+  // The limits of each of `account_count` accounts.
+  RowLimits divide_memory(size_t account_count) const {
+    constexpr size_t min_share = 64;
+    const size_t share = std::max(shared_count / std::max<size_t>(account_count, 1), min_share);
+    RowLimits divided = *this;
+    divided.retained_count = std::min(retained_count, share / 4);
+    divided.min_batch_count = std::min(min_batch_count, share - share / 4);
+    return divided;
+  }
 };
 
 struct Platform {

@@ -5,6 +5,7 @@
 #include <charconv>
 
 #include "gateway/market_topic.hpp"
+#include "gateway/view_format.hpp"
 
 namespace tuvalo::gateway {
 namespace {
@@ -14,11 +15,32 @@ using Levels = std::vector<std::array<std::string, 2>>;
 constexpr size_t fetched_level_count = 100;
 constexpr Duration subscription_check_interval = 50ms;
 
-bool is_positive_decimal(const std::string& text) {
+// A venue's contract can be of another amount of the asset, such as 1000PEPE for PEPE.
+constexpr double max_mark_ratio = 5;
+
+// Returns zero unless `text` is a finite decimal number.
+double parse_decimal(const std::string& text) {
   double number = 0;
   const char* end = text.data() + text.size();
-  return std::from_chars(text.data(), end, number, std::chars_format::fixed).ptr == end && number > 0 &&
-         std::isfinite(number);
+  const bool is_number = std::from_chars(text.data(), end, number, std::chars_format::fixed).ptr == end;
+  return is_number && std::isfinite(number) ? number : 0;
+}
+
+bool is_positive_decimal(const std::string& text) { return parse_decimal(text) > 0; }
+
+Result<> check_book(const Levels& bids, const Levels& asks, const Market& market) {
+  Levels levels(bids.rbegin(), bids.rend());
+  levels.insert(levels.end(), asks.begin(), asks.end());
+  const auto get_price = [](const auto& level) { return parse_decimal(level[0]); };
+  if (std::ranges::adjacent_find(levels, std::greater_equal(), get_price) != levels.end())
+    return make_error("its book is crossed or not sorted");
+  if (levels.empty() || market.status.oracle_price.value == 0) return {};
+  const std::string& best_price = (bids.empty() ? asks : bids)[0][0];
+  const std::string mark = format_price(market.status.oracle_price, market);
+  const double ratio = parse_decimal(best_price) / parse_decimal(mark);
+  if (ratio <= max_mark_ratio && ratio >= 1 / max_mark_ratio) return {};
+  return make_error("its price {} is not within a factor of {} of the mark {}; check the units of reference_symbols",
+                    best_price, max_mark_ratio, mark);
 }
 
 template <class T>
@@ -38,6 +60,14 @@ std::optional<Levels> find_levels(const json::value& object, std::string_view na
     if (levels.size() < fetched_level_count) levels.push_back({row[0], row[1]});
   }
   return levels;
+}
+
+bool is_valid_ticker(const json::value& ticker, const Market& market) {
+  const auto get_text = [&](std::string_view name) { return find_field<std::string>(ticker, name).value_or(""); };
+  const std::array bid{get_text("bidPrice"), get_text("bidQty")};
+  const std::array ask{get_text("askPrice"), get_text("askQty")};
+  return std::ranges::all_of(bid, is_positive_decimal) && std::ranges::all_of(ask, is_positive_decimal) &&
+         check_book({bid}, {ask}, market);
 }
 
 json::value describe_levels(const Levels& levels, size_t level_count) {
@@ -88,6 +118,8 @@ ApiResult<ReferenceVenue::Book> ReferenceVenue::fetch_book(const Market& market)
   std::optional<Levels> bids = find_levels(reply, "bids");
   std::optional<Levels> asks = find_levels(reply, "asks");
   if (!update_id || !bids || !asks) return upstream_.make_error("its depth needs lastUpdateId, bids and asks");
+  if (const Result<> checked = check_book(*bids, *asks, market); !checked)
+    return upstream_.make_error(checked.error().message);
   const uint64_t time_ms = find_field<uint64_t>(reply, "T").value_or(clock_.get_wall_time_ms());
   return Book{*update_id, time_ms, std::move(*bids), std::move(*asks)};
 }
@@ -185,7 +217,7 @@ ApiResult<json::value> ReferenceVenue::list_book_tickers(const Markets& markets)
   json::array rows;
   for (const Market& market : markets.get_all()) {
     const auto found = tickers_by_symbol.find(get_venue_symbol(market));
-    if (found == tickers_by_symbol.end()) continue;
+    if (found == tickers_by_symbol.end() || !is_valid_ticker(*found->second, market)) continue;
     json::object& row = rows.emplace_back(*found->second).get_object();
     row["symbol"] = market.parameters.name;
     row["referenceSymbol"] = found->first;

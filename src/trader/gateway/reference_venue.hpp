@@ -23,7 +23,7 @@ class ReferenceVenue {
   // Use these on the upstream's runner. No answer is older than reference_poll_interval_ms when its request starts.
   [[nodiscard]] ApiResult<json::value> describe_depth(const Market& market, size_t level_count);
   [[nodiscard]] ApiResult<json::value> describe_book_ticker(const Market& market);
-  // Of the markets that the venue has.
+  // Of the markets for which the venue has a valid one.
   [[nodiscard]] ApiResult<json::value> list_book_tickers(const Markets& markets);
 
  private:

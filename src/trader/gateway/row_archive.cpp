@@ -44,7 +44,9 @@ std::set<ClientOrderId> list_chain_ids(const Order& order) {
 }  // namespace
 
 Result<std::shared_ptr<RowArchive>> RowArchive::open(const Platform& platform, const storage::Path& directory,
-                                                     const crypto::SecretKey& key, uint64_t batch_count) {
+                                                     const crypto::SecretKey& key, ArchiveExtent extent) {
+  const uint64_t batch_count = extent.batch_count;
+  uint64_t batch_id_sum = 0;
   std::shared_ptr<RowArchive> archive(new RowArchive(platform, directory, key));
   archive->database_ = TUVALO_TRY(platform.open_database(directory, batch_count == 0));
   // With a truncated manifest or log, RocksDB opens without some of its writes.
@@ -53,9 +55,14 @@ Result<std::shared_ptr<RowArchive>> RowArchive::open(const Platform& platform, c
     const std::optional<std::string> value = TUVALO_TRY(archive->database_->read_value(batch_key));
     if (!value) return make_error("{} is damaged: it lacks batch {} of {}", directory.string(), index + 1, batch_count);
     if (value->empty()) continue;  // Release 0.5.0 stored only ids.
-    const Bytes summaries = TUVALO_TRY(archive->open_value(batch_key, *value));
-    archive->add_summaries(index, TUVALO_TRY(decode<std::vector<PageSummary>>(summaries)));
+    using BatchFields = std::pair<uint64_t, std::vector<PageSummary>>;
+    const Bytes bytes = TUVALO_TRY(archive->open_value(batch_key, *value));
+    const auto [batch_id, summaries] = TUVALO_TRY(decode<BatchFields>(bytes));
+    batch_id_sum += batch_id;
+    archive->add_summaries(index, summaries);
   }
+  if (batch_id_sum != extent.batch_id_sum)
+    return make_error("{} is from another copy of the journal: it has other batches", directory.string());
   return archive;
 }
 
@@ -120,7 +127,7 @@ Result<> RowArchive::add_batch(uint64_t batch_index, const RowBatch& batch) {
   add_pages(batch_index, batch.trades, summaries, changes);
   add_pages(batch_index, batch.incomes, summaries, changes);
   const std::string batch_key = make_batch_key(batch_index);
-  changes.emplace_back(batch_key, seal_value(batch_key, encode(summaries)));
+  changes.emplace_back(batch_key, seal_value(batch_key, encode(batch.id, summaries)));
   for (const uint64_t number : add_summaries(batch_index, summaries))
     changes.emplace_back(make_page_key(number), std::nullopt);
   return database_->write_changes(changes);
@@ -145,16 +152,20 @@ Result<std::optional<std::vector<Row>>> RowArchive::read_page(uint64_t number, A
 }
 
 // `location` can be from a batch that was replaced, and then names a page without the order, or of another list.
-Result<std::optional<Order>> RowArchive::read_order(std::string_view location, ClientOrderId id, bool had_no_effect,
-                                                    ArchiveExtent extent) const {
-  if (location.empty()) return std::nullopt;
+Result<std::vector<Order>> RowArchive::read_order_page(std::string_view location, ArchiveExtent extent) const {
+  if (location.empty()) return std::vector<Order>();
   const uint64_t number = TUVALO_TRY(decode<uint64_t>(to_bytes(location)));
   std::shared_lock lock(mutex_);
   const bool is_order_page =
       std::ranges::binary_search(lists_.at(RowKind::order).pages, number, {}, &PageSummary::number);
   lock.unlock();
-  if (!is_order_page || number / max_batch_page_count >= extent.batch_count) return std::nullopt;
-  const std::vector<Order> orders = TUVALO_TRY(read_page<Order>(number, extent)).value_or(std::vector<Order>());
+  if (!is_order_page || number / max_batch_page_count >= extent.batch_count) return std::vector<Order>();
+  return TUVALO_TRY(read_page<Order>(number, extent)).value_or(std::vector<Order>());
+}
+
+Result<std::optional<Order>> RowArchive::read_order(std::string_view location, ClientOrderId id, bool had_no_effect,
+                                                    ArchiveExtent extent) const {
+  const std::vector<Order> orders = TUVALO_TRY(read_order_page(location, extent));
   const auto found = std::find_if(orders.rbegin(), orders.rend(), [&](const Order& order) {
     return order.had_no_effect() == had_no_effect && list_chain_ids(order).contains(id);
   });
@@ -171,8 +182,26 @@ Result<std::optional<Order>> RowArchive::find_ineffective_order(ClientOrderId id
   return read_order(TUVALO_TRY(database_->read_value(make_id_key(id, true))).value_or(""), id, true, extent);
 }
 
-Result<bool> RowArchive::has_accepted_order(ClientOrderId id) const {
-  return !TUVALO_TRY(database_->read_value(make_id_key(id, false))).value_or("").empty();
+Result<std::vector<ClientOrderId>> RowArchive::select_accepted_ids(const std::set<ClientOrderId>& ids,
+                                                                   ArchiveExtent extent) const {
+  std::set<std::string> locations;
+  for (const ClientOrderId id : ids)
+    locations.insert(TUVALO_TRY(database_->read_value(make_id_key(id, false))).value_or(""));
+  std::vector<ClientOrderId> accepted_ids;
+  for (const std::string& location : locations) {
+    for (const Order& order : TUVALO_TRY(read_order_page(location, extent))) {
+      if (order.had_no_effect()) continue;
+      for (const ClientOrderId id : list_chain_ids(order)) {
+        if (ids.contains(id)) accepted_ids.push_back(id);
+      }
+    }
+  }
+  return accepted_ids;
+}
+
+std::optional<MissingRows> RowArchive::find_removed_orders() const {
+  const std::shared_lock lock(mutex_);
+  return lists_.at(RowKind::order).removed_rows;
 }
 
 Result<std::optional<Order>> RowArchive::find_order(LocalOrderId id, ArchiveExtent extent) const {

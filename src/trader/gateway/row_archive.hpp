@@ -18,9 +18,10 @@ namespace tuvalo::gateway {
 struct ArchiveExtent {
   uint64_t batch_count = 0;
   uint64_t acknowledged_batch_count = 0;  // At the last HistoryGapsAcknowledged.
+  uint64_t batch_id_sum = 0;
 
   static ArchiveExtent create(const OrderStore& store) {
-    return {store.get_archived_batch_count(), store.get_acknowledged_batch_count()};
+    return {store.get_archived_batch_count(), store.get_acknowledged_batch_count(), store.get_batch_id_sum()};
   }
 };
 
@@ -47,10 +48,10 @@ struct ArchivedId {
 // Thread-safe, with one writer.
 class RowArchive {
  public:
-  // Fails unless the archive has the batches with an index below `batch_count`. If that is zero, it starts empty.
+  // Fails unless the archive has the very batches of `extent`. If that has none, it starts empty.
   [[nodiscard]] static Result<std::shared_ptr<RowArchive>> open(const Platform& platform,
                                                                 const storage::Path& directory,
-                                                                const crypto::SecretKey& key, uint64_t batch_count);
+                                                                const crypto::SecretKey& key, ArchiveExtent extent);
 
   // The batch is durable when this returns. Do not call it after a failure.
   [[nodiscard]] Result<> add_batch(uint64_t batch_index, const RowBatch& batch);
@@ -59,8 +60,10 @@ class RowArchive {
   [[nodiscard]] Result<ArchivedId> find_accepted_order(protocol::ClientOrderId id, ArchiveExtent extent) const;
   [[nodiscard]] Result<std::optional<Order>> find_ineffective_order(protocol::ClientOrderId id,
                                                                     ArchiveExtent extent) const;
-  // As find_accepted_order(), without a read of the order's page.
-  [[nodiscard]] Result<bool> has_accepted_order(protocol::ClientOrderId id) const;
+  // Those of `ids` for which find_accepted_order() has an order. It reads each page once.
+  [[nodiscard]] Result<std::vector<protocol::ClientOrderId>> select_accepted_ids(
+      const std::set<protocol::ClientOrderId>& ids, ArchiveExtent extent) const;
+  std::optional<MissingRows> find_removed_orders() const;
   [[nodiscard]] Result<std::optional<Order>> find_order(LocalOrderId id, ArchiveExtent extent) const;
 
   // Merges the archive's matches into `rows`, which has the store's. It keeps the Page::get_end_index() rows that are
@@ -103,6 +106,7 @@ class RowArchive {
   // Empty if the page was removed.
   template <class Row>
   Result<std::optional<std::vector<Row>>> read_page(uint64_t number, ArchiveExtent extent) const;
+  Result<std::vector<Order>> read_order_page(std::string_view location, ArchiveExtent extent) const;
   Result<std::optional<Order>> read_order(std::string_view location, protocol::ClientOrderId id, bool had_no_effect,
                                           ArchiveExtent extent) const;
   std::string make_id_key(protocol::ClientOrderId id, bool had_no_effect) const;

@@ -25,7 +25,7 @@ Order make_order(LocalOrderId id, OrderStatus status = OrderStatus::filled) {
 
 struct RowArchiveTest : testing::Test {
   Result<std::shared_ptr<RowArchive>> open_archive(uint64_t batch_count) const {
-    return RowArchive::open(system.platform, path, {}, batch_count);
+    return RowArchive::open(system.platform, path, {}, {batch_count});
   }
 
   static RowSelection<Order> select_orders(const RowArchive& archive, const Page& page, ArchiveExtent extent) {
@@ -73,6 +73,26 @@ TEST_F(RowArchiveTest, RefusesToOpenWithoutABatch) {
   EXPECT_FALSE(open_archive(1));
 }
 
+TEST_F(RowArchiveTest, RefusesToOpenWithABatchThatWasReplaced) {
+  require_value(require_value(open_archive(0))->add_batch(0, {.orders = {make_order(1)}, .id = 7}));
+  EXPECT_TRUE(RowArchive::open(system.platform, path, {}, {.batch_count = 1, .batch_id_sum = 7}));
+  const auto replaced = RowArchive::open(system.platform, path, {}, {.batch_count = 1, .batch_id_sum = 8});
+  ASSERT_FALSE(replaced);
+  EXPECT_THAT(replaced.error().message, HasSubstr("another copy of the journal"));
+}
+
+TEST_F(RowArchiveTest, AnOrderOfALaterOrReplacedBatchIsNotArchived) {
+  const auto archive = require_value(open_archive(0));
+  std::set<protocol::ClientOrderId> ids;
+  for (uint64_t index = 0; index < 3; ++index) {
+    require_value(archive->add_batch(index, {.orders = {make_order(index)}}));
+    ids.insert(make_order(index).terms.client_order_id);
+  }
+  require_value(archive->add_batch(1, {.orders = {make_order(9)}}));
+  EXPECT_THAT(require_value(archive->select_accepted_ids(ids, {2})),
+              testing::ElementsAre(make_order(0).terms.client_order_id));
+}
+
 TEST_F(RowArchiveTest, OpensTheIdsOfRelease050) {
   const crypto::Hash hash = crypto::compute_prf(crypto::SecretKey().bytes, "gateway/used-id-1", used_id);
   require_value(require_value(open_rocksdb(path, true, false))
@@ -116,6 +136,7 @@ TEST_F(RowArchiveTest, RemovesTheOldestPagesAndKeepsTheirIds) {
   const RowSelection<Order> selection = select_orders(*archive, page, {5});
   EXPECT_EQ(selection.rows.front().id, 3);
   EXPECT_EQ(selection.removed_rows.value().max_id, 2);
+  EXPECT_EQ(archive->find_removed_orders().value().max_id, 2);
   EXPECT_FALSE(select_orders(*archive, page, {5, 5}).removed_rows);
   const ArchivedId removed = require_value(archive->find_accepted_order(derive_chain_order_id("secret-1"), {5}));
   EXPECT_TRUE(removed.is_used && !removed.order);

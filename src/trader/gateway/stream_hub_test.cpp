@@ -3,28 +3,11 @@
 #include <gmock/gmock.h>
 
 #include "gateway/journal_testing.hpp"
+#include "gateway/stream_hub_testing.hpp"
 #include "net/system_runtime.hpp"
 
 namespace tuvalo::gateway {
 namespace {
-
-struct RecordingSocket final : net::WebSocket {
-  void send(std::string message) override { calls.push_back(std::move(message)); }
-  void send_deferred(std::function<std::string()> build_message) override { send(build_message()); }
-  void close() override { calls.emplace_back("close"); }
-  void abort() override { calls.emplace_back("abort"); }
-
-  std::vector<std::string> calls;
-};
-
-struct UpgradeResponder final : net::HttpResponder {
-  void reply(net::HttpResponse /*response*/) override {}
-  bool is_websocket_upgrade() const override { return true; }
-  void accept_websocket(net::WebSocketHandlers accepted) override { handlers = std::move(accepted); }
-  void post(Task task) override { task(); }
-
-  net::WebSocketHandlers handlers;
-};
 
 // The server has answered the handshake of a user stream, and has yet to call on_open.
 struct StreamHubTest : testing::Test {
