@@ -47,8 +47,8 @@ with 5,000 shared those cores with a test suite too.
 | Processor time for 5,000 orders | 3.6 s | 6.7 s |
 | `ACK` p50, p99 | 3.5 ms, 27 ms | 7.7 ms, 32 ms |
 
-Those accounts had one order each. Every account keeps up to 100,000 ended orders in memory, so 5,000 long-lived busy accounts would exceed 2 GB. Lists on disk
-are the next step. The idle time was not profiled: it includes 5,000 heartbeats and 10,000 file checks a second.
+Those accounts had one order each. Every account keeps up to 100,000 ended orders in memory, so 5,000 long-lived busy accounts would exceed 2 GB. [G62](../bugs/g62-traded-accounts-exhaust-memory.md)
+has the figures with lists on disk. The idle time was not profiled: it includes 5,000 heartbeats and 10,000 file checks a second.
 
 ## Atomic batches
 

@@ -20,9 +20,6 @@ struct MarketDataServiceTest : testing::Test, Clock {
     now_ms = time_ms;
     protocol::MarketView view{{}, {protocol::Price(10), time_ms}};
     view.parameters.name = "BTCUSDC";
-    view.parameters.tick_mantissa = view.parameters.lot_mantissa = view.parameters.tick_lot_value = 1;
-    view.parameters.tick_decimals = view.parameters.lot_decimals = 3;
-    view.parameters.tiers = {{{}, 500, 250}};
     service.on_markets(storage::require_value(Markets::create({view}, nullptr)));
   }
 
