@@ -114,11 +114,12 @@ INSTANTIATE_TEST_SUITE_P(Seeds, GatewaySimulation, testing::Range<uint64_t>(0, 6
 
 class GatewayScenario : public GatewaySimulation {};
 
-// The order is in the network while a gateway without its record starts and synchronizes.
+// The order is in the network while a gateway without its record starts and synchronizes. With a delay of 500 ms it
+// no longer executes.
 TEST_P(GatewayScenario, AQueryWaitsForAnOrderWhoseRecordWasLost) {
   start_gateway();
   size_t late_order_count = 0;
-  for (const Duration delay : {300ms, 500ms, 700ms}) {
+  for (const Duration delay : {150ms, 200ms, 250ms, 300ms, 350ms}) {
     const std::string name = fmt::format("lost-{}", delay / 1ms);
     GatewayDisk earlier_disk = host->disk.copy();
     cluster->fabric.edit_conditions(owner_host + 1).extra_delay = delay;

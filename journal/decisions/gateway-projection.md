@@ -53,7 +53,7 @@ Each run has eight faults, with lists that archive after 12 rows in pages of 3. 
 | A name is not looked up in the archive | 12 of 12 |
 | A gap does not mark the open orders' fills as unknown | 4 of the 6 with gaps |
 | An order is archived while its fills are unknown | 1 of the 6 with gaps |
-| A query does not wait for orders whose records were lost | 0 of 12, since the bot has to ask within the few blocks in which such an order can still execute. A later scenario delays an order by 300 to 700 ms, restarts the gateway without its record and asks every 20 ms: 6 of 6 |
+| A query does not wait for orders whose records were lost | 0 of 12, since the bot has to ask within the few blocks in which such an order can still execute. A later scenario delays orders by 150 to 350 ms, restarts the gateway without their records and asks every 20 ms: 2 of 2. Its first form had one delay below 500 ms, at which orders no longer execute, and so sometimes had no late order |
 
 The third and fourth survived at first, which showed that the test of gaps had no gap: it set a short retention, and validators prune by files of 4,096 heights. It now removes
 their files, trades until the gateway has noticed, and asserts that requests arrived during a gap.

@@ -16,7 +16,7 @@ const getBackupPath = (name, path = "") => join(devnet.devnet.scratchDirectory, 
 async function endOrders(count) {
   const order = { ...BID, timeInForce: "IOC" };
   const batch = { batchOrders: JSON.stringify(Array(200).fill(order)), newOrderRespType: "RESULT" };
-  for (const endCount = orderCount + count; orderCount < endCount; ) {
+  for (const endCount = orderCount + count; orderCount < endCount;) {
     const rows = await callUntilAnswered(gateway, "POST", "batchOrders", batch);
     orderCount += rows.filter(({ reason }) => reason === "immediate_or_cancel").length;
   }

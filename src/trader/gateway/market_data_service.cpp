@@ -126,7 +126,8 @@ void MarketDataService::publish_topic(const std::string& name, const Markets& ma
   json::array events;
   for (const Market& market : markets.get_all()) {
     if (!topic.symbol.empty() && !is_equal_ignoring_case(topic.symbol, market.parameters.name)) continue;
-    const bool needs_candles = topic.kind != MarketTopic::Kind::mark_price && topic.kind != MarketTopic::Kind::contract_info;
+    const bool needs_candles =
+        topic.kind != MarketTopic::Kind::mark_price && topic.kind != MarketTopic::Kind::contract_info;
     if (needs_candles && !request_earlier_candles(market.id, now_ms)) continue;
     if (std::optional<json::object> event = describe_event(topic, market, now_ms)) events.push_back(std::move(*event));
   }
@@ -153,7 +154,8 @@ std::optional<json::object> MarketDataService::describe_event(const MarketTopic&
   const uint64_t interval_ms = *parse_interval_ms(topic.interval);
   const auto published = published_times_ms_.find(market.id);
   const uint64_t time_ms = published != published_times_ms_.end() ? published->second : market.status.oracle_time_ms;
-  const std::vector<Candle> candles = history_.list_candles(market.id, interval_ms, get_open_time_ms(time_ms, interval_ms));
+  const std::vector<Candle> candles =
+      history_.list_candles(market.id, interval_ms, get_open_time_ms(time_ms, interval_ms));
   if (candles.empty()) return std::nullopt;
   // The first sample of a candle closes the one before it, however long ago that was.
   const bool is_closed = candles.size() > 1;

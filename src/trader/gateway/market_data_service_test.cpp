@@ -37,7 +37,9 @@ TEST_F(MarketDataServiceTest, TheLastCandleBeforeAHaltIsClosedAfterIt) {
   const auto socket = std::make_shared<RecordingSocket>();
   responder.handlers.on_open(socket);
   for (const uint64_t time_ms : {601'000, 901'000, 902'000}) add_mark(time_ms);
-  const auto is_candle = [](const char* time, const char* closure) { return AllOf(HasSubstr(time), HasSubstr(closure)); };
+  const auto is_candle = [](const char* time, const char* closure) {
+    return AllOf(HasSubstr(time), HasSubstr(closure));
+  };
   EXPECT_THAT(socket->calls, testing::ElementsAre(is_candle(R"("t":600000)", R"("x":false)"),
                                                   is_candle(R"("t":600000)", R"("x":true)"),
                                                   is_candle(R"("t":900000)", R"("x":false)")));
