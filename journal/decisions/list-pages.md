@@ -26,8 +26,7 @@ orders. The validator already held a period's heartbeats.
 ## What it relies on
 
 Every change of an open order has an event with its id. The exchange's property test checks that after each step. The one exception is a bulk cancel past the block's budget,
-whose events follow later. While an account has such orders, its pages are complete. The first version asked whether the account had an entry in `cancelled_orders`. An empty
-entry is not encoded, so a restarted validator would have computed another root.
+whose events follow later. The account's next page names those orders too. `list_pages_test.cpp` compares merged pages with the state.
 
 If that rule were ever broken, a read would be wrong for at most 0.9 s, and validators would still agree.
 
@@ -35,12 +34,30 @@ If that rule were ever broken, a read would be wrong for at most 0.9 s, and vali
 
 - A heartbeat has 31 more bytes and one more hash.
 - Every open order and run of used ids is listed once per period, whether or not its account is active. That is proportional to the state, as a snapshot is.
-- A deferred bulk cancel lists its account in every block until its events are out. That needs over 8,192 cancelled orders in one block.
+- A deferred bulk cancel names its ids in one page. At first it listed its account in every block ([C67](../bugs/c67-deferred-cancel-lists-every-block.md)).
 - A read of a busy large account carries up to 19 certificates, and always its used ids, at 16 bytes per run.
 - A merged list can name ids that the chain forgot within the last 0.9 s. They were used.
 - Reads are now served on the ingress's loop, so the shared read quota moved there from the ledger.
 - Only heartbeats serve reads now, and a validator gets them by executing blocks. One that restarted in a halt within 18 blocks of a snapshot, which is 9% of restarts, would have lacked
   some accounts for the whole halt. So a snapshot is stored one period after its block. Heartbeats for all accounts in the block after a snapshot would have cost 40 ms each time.
+
+## Measured cost
+
+An independent tester (a model) ran `execution_bench --benchmark_filter=list_resting`: a million resting orders and no new ones, 54 blocks, one thread's processor time on a
+loaded AMD EPYC host. The ranges are of two runs.
+
+| Accounts that share the orders | Mean per block | Worst block | Pages per block |
+|---|---|---|---|
+| 1,000 | 7.6 to 8.0 ms | 11 ms | 2.7 MB |
+| 100 | 9.2 to 10.4 ms | 17 to 18 ms | 2.7 MB |
+| 8 | 14 to 18 ms | 89 to 113 ms | 2.7 MB |
+
+That is 140 to 320 ns per order and 0.15 to 0.35 cores, two to five times the estimate. A validator holds 49 MB of pages. An account's list is one piece of work on the block's path, and a
+trader can choose its slot by trying keys. So whoever funds the 4.2 million shared orders, for 1 USD each, can put about 1 s of work in one block of each period (C68, open).
+
+The public sees only the salted leaves' root. A pushed heartbeat has a fixed size. The size of a reply shows the account's list length to whoever watches that connection, as it did before.
+
+A validator that restarts while no quorum is reachable serves no client at all, so the late snapshot helps only once it has heard a quorum.
 
 ## What was deleted, and what stays
 

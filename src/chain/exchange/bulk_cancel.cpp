@@ -51,7 +51,7 @@ class Selection {
         }
       }
       account_.resting_order_count -= list.count;
-      queue_cancelled_list(state_, index_, position, {list, reason});
+      queue_cancelled_list(state_, index_, position, {list, reason, state_.height});
       list = {.generation = list.generation + 1U};
       ++count;
     });
@@ -129,7 +129,7 @@ int64_t remove_account_orders(State& state, AccountIndex account, CancelledLists
   prefetch_removals(state.books, state.accounts[account], lists);
   int64_t count = 0;
   for (; count < deferred_cancels_per_turn && !lists.empty(); ++count) {
-    auto& [orders, reason] = lists.front();
+    auto& [orders, reason, height] = lists.front();
     const Order order = state.books[orders.first];
     report_cancel(state, account, {order.client_order_id, order.market, reason, Size(order.size)});
     if (order.has_terms) erase_order_terms(state, {account, order.client_order_id});

@@ -284,9 +284,9 @@ std::vector<protocol::OpenOrderView> Exchange::find_open_orders(AccountIndex acc
   return exchange::find_open_orders(*state_, account, ids);
 }
 
-bool Exchange::has_deferred_cancels(AccountIndex account) const {
+std::vector<protocol::ClientOrderId> Exchange::list_deferred_cancels(AccountIndex account, uint64_t after_height) const {
   TUVALO_ASSERT(account < get_account_count());
-  return exchange::has_deferred_cancels(*state_, account);
+  return exchange::list_deferred_cancels(*state_, account, after_height);
 }
 
 size_t Exchange::get_used_id_run_count(AccountIndex account) const {

@@ -230,10 +230,11 @@ class Comparison {
     for (const OpenOrderView& view : open_orders) orders[ids.emplace_back(view.order.client_order_id)] = view;
     if (engine_.find_open_orders(account, ids) != open_orders)
       return make_error("the orders of account {} differ by their ids", account);
+    const std::vector<ClientOrderId> deferred_ids = engine_.list_deferred_cancels(account, 0);
     for (const auto& [id, view] : std::exchange(unchanged_orders_[account], orders)) {
       const bool is_open = orders.contains(id);
       if (is_open ? orders[id] != view
-                  : !engine_.has_deferred_cancels(account) || !engine_.find_open_orders(account, {&id, 1}).empty())
+                  : std::ranges::count(deferred_ids, id) != 1 || !engine_.find_open_orders(account, {&id, 1}).empty())
         return make_error("order {} of account {} changed without an event", id, account);
     }
     return {};

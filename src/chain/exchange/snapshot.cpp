@@ -122,7 +122,7 @@ void encode_deferred_work(Encoder& encoder, const State& state, const auto& flus
     flush_if_large();
     for (const CancelledList& list : lists) prefetch_line(&state.books[list.orders.first]);
     for (const CancelledList& list : lists) {
-      encoder.write(true, account, state.books[list.orders.first].market, list.reason, list.orders.count);
+      encoder.write(true, account, state.books[list.orders.first].market, list.reason, list.height, list.orders.count);
       state.books.visit_list(list.orders, [&](OrderIndex /*index*/, const Order& order) {
         encoder.write(
             order.client_order_id, order.size,
@@ -512,6 +512,7 @@ class StateDecoder {
     CancelledList list;
     std::vector<std::tuple<ClientOrderId, int64_t, uint64_t>> orders;  // With the size and the expiry.
     decoder_.read(order.account, order.market, list.reason);
+    if (!is_old_format()) decoder_.read(list.height);
     repeat([&] {
       auto& [id, size, expiry_time_ms] = orders.emplace_back();
       decoder_.read(id, size);

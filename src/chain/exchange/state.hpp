@@ -81,6 +81,7 @@ struct MakerProtection {
 struct CancelledList {
   OrderList orders;
   CancelReason reason = CancelReason::cancel_all;
+  uint64_t height = 0;  // Of the block that cancelled them. An account's lists ascend by it.
 };
 using CancelledLists = boost::container::devector<CancelledList>;
 

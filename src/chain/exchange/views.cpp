@@ -168,12 +168,20 @@ std::vector<protocol::OpenOrderView> find_open_orders(const State& state, Accoun
   return orders;
 }
 
-// An entry of `cancelled_orders` with nothing left is not encoded, so the result must not depend on it.
-bool has_deferred_cancels(const State& state, AccountIndex account) {
-  if (state.accounts[account].cancelled_trigger_count > 0) return true;
+std::vector<ClientOrderId> list_deferred_cancels(const State& state, AccountIndex account, uint64_t after_height) {
+  std::vector<ClientOrderId> ids;
+  if (state.accounts[account].cancelled_trigger_count > 0) {
+    visit_trigger_orders(state, account, [&](const TriggerOrder& trigger) {
+      if (trigger.cancel_reason) ids.push_back(trigger.order.client_order_id);
+    });
+  }
   const auto entry = state.cancelled_orders.find(account);
-  return entry != state.cancelled_orders.end() &&
-         std::ranges::any_of(entry->second, [](const CancelledList& list) { return list.orders.count > 0; });
+  if (entry == state.cancelled_orders.end()) return ids;
+  for (auto list = entry->second.rbegin(); list != entry->second.rend() && list->height > after_height; ++list) {
+    state.books.visit_list(list->orders,
+                           [&](OrderIndex /*index*/, const Order& order) { ids.push_back(order.client_order_id); });
+  }
+  return ids;
 }
 
 Totals compute_totals(const State& state) {

@@ -24,16 +24,19 @@ ListPage ListPageMaker::make_page(exchange::AccountIndex index, bool is_schedule
   const Height base_height = is_updated ? effects_.accounts[account.slot].previous_height : account.update_height;
   const bool is_short =
       exchange.get_open_order_count(index) + exchange.get_used_id_run_count(index) <= max_short_list_count;
-  if (is_scheduled || is_short || base_height == Height(0) || exchange.has_deferred_cancels(index))
+  if (is_scheduled || is_short || base_height == Height(0))
     return {.open_orders = exchange.list_open_orders(index), .used_id_runs = exchange.list_used_id_runs(index)};
 
-  ListPage page{base_height};
-  if (!is_updated) return page;
+  if (!is_updated) return {base_height};
+  // A bulk cancel need not update its account, so this covers every block since the previous update.
+  ListPage page{base_height, exchange.list_deferred_cancels(index, base_height.value)};
   std::vector<ClientOrderId> accepted_ids;
   for (uint32_t offset = group_offsets_[account.slot]; offset < group_offsets_[account.slot + 1]; ++offset) {
     const TradingEvent& event = effects_.events[event_indexes_[offset]].event;
     if (const std::optional<ClientOrderId> id = find_client_order_id(event)) page.changed_ids.push_back(*id);
-    if (std::holds_alternative<OrderAcceptedEvent>(event)) accepted_ids.push_back(page.changed_ids.back());
+    // The exchange does not remember the ids that it gives to attached orders.
+    if (const auto* accepted = std::get_if<OrderAcceptedEvent>(&event); accepted && !accepted->order.is_attached)
+      accepted_ids.push_back(accepted->order.client_order_id);
   }
   std::ranges::sort(page.changed_ids);
   page.changed_ids.erase(std::ranges::unique(page.changed_ids).begin(), page.changed_ids.end());

@@ -1,5 +1,5 @@
 // Makes the protocol::ListPage of an account's heartbeat. Its cost follows the account's events in the block, except
-// once per heartbeat period and during a deferred bulk cancel. It keeps nothing between blocks, so a page depends only
+// once per heartbeat period and once per deferred bulk cancel. It keeps nothing between blocks, so a page depends only
 // on the state and the block's effects.
 #pragma once
 

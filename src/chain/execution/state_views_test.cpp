@@ -115,25 +115,6 @@ TEST_F(StateViewsTest, ALongListIsCompleteOncePerPeriodAndOtherwiseHasTheBlocksC
   EXPECT_EQ(complete_count, 2);
 }
 
-TEST_F(StateViewsTest, APageIsCompleteWhileCancelledOrdersAwaitTheirEvents) {
-  add_traders(1);
-  chain.deposit(traders[0].get_account_id(), to_usd(100'000'000));
-  chain.run_blocks(21);
-  constexpr size_t order_count = 3 * exchange::bulk_cancels_per_block;
-  for (size_t count = 0; count < order_count; count += 4096) place_orders(traders[0], count + 1, 4096);
-  ASSERT_THAT(list_all(traders[0]).open_orders, SizeIs(order_count));
-  // The scattered ids keep the lists long.
-  for (ClientOrderId index = 1; index <= max_short_list_count; ++index)
-    chain.submit(traders[0], PlaceOrder{order_count + 2 * index, 0, Side::buy, test_price - 10, Size(1)});
-  do {
-    chain.run_block();
-  } while (!get_entry(traders[0]).is_scheduled);
-  chain.submit(traders[0], CancelAll{});
-  chain.run_block();
-  ASSERT_TRUE(chain.state.get_exchange().has_deferred_cancels(0));
-  EXPECT_EQ(get_page(traders[0]), list_all(traders[0]));
-}
-
 // P5: a trader sees the leaf count, its own leaf's index and the hashes of its path.
 TEST_F(StateViewsTest, TheLeafCountShowsNeitherTheAccountCountNorWhoIsActive) {
   for (const size_t added_count : {1, 200, 200}) {

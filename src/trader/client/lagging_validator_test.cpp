@@ -111,6 +111,13 @@ TEST_F(LaggingValidatorTest, UpdatesMayBeMissingUntilTheNewValidatorHasAnsweredT
   EXPECT_TRUE(chain.loop.run_until([&] { return !trader.client->is_fetching_updates(account); }));
 }
 
+TEST_F(LaggingValidatorTest, NoReadIsOlderThanTheResumedHeight) {
+  const Height stored_height = chain.get_height() + 20;
+  TestClient trader(chain);
+  trader.add_account({.key = make_test_key(0), .resume_after = stored_height});
+  EXPECT_GE(read_account(trader).value().height, stored_height);
+}
+
 TEST_F(LaggingValidatorTest, NoReadIsOlderThanThePreviousOne) {
   TestClient trader(chain);
   trader.add_account({make_test_key(0)});
