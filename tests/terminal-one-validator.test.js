@@ -29,6 +29,31 @@ test("C39, C45: cancel-all succeeds, and one validator proves its read, the mark
   assert.equal(balance.exitCode, 0, balance.errors);
 });
 
+test("C45: cancel-all lists its orders although it overtakes its read; known issue C70: but not an empty list", async (context) => {
+  // With over 256 accounts, a first read waits up to 0.9 s for a heartbeat, and the cancel only 0.1 s.
+  const devnet = await Devnet.start("--traders", 300, "--markets", 1, "--observers", 0, "--proof-profile", "none");
+  context.after(() => devnet.stop());
+  const runCommand = async (trader, ...words) => {
+    const { exitCode, output, errors } = await waitUntil("the action is not dropped", async () => {
+      const options = ["--json", "--devnet", devnet.directory, "--trader", trader, "--timeout", 120];
+      const result = await runTuvaloToExit([...words, ...options]);
+      return !/dropped/.test(result.errors) && result;
+    });
+    assert.equal(exitCode, 0, errors);
+    return JSON.parse(output);
+  };
+  const [{ oracle_price: price }] = (await runCommand(0, "markets")).markets;
+  for (const trader of [0, 1, 2]) {
+    await runCommand(trader, "order", "place", "buy", 0.01, "BTCUSDC", "--price", price);
+    assert.equal((await runCommand(trader, "order", "cancel-all")).cancelled_orders.length, 1);
+  }
+  let trader = 3;
+  await waitUntil(
+    "an empty list is reported as null (C70)",
+    async () => (await runCommand(trader++, "order", "cancel-all")).cancelled_orders === null,
+  );
+});
+
 test("C62: if the only validator that answers has restarted in a halt, the error has its height and age", async (context) => {
   const devnet = await Devnet.start("--traders", 1, "--markets", 1, "--observers", 0, "--proof-profile", "none");
   context.after(() => devnet.stop());

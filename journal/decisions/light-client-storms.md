@@ -34,7 +34,25 @@ One run each, on 4 cores that other work shared, with proof `none` and 1,000 ord
 | Normal after a 10 s halt | Never | 2 s |
 | Normal after the death of just under a third | Never | 3 s |
 
-The final code has not been run with 40,000 clients. Eight times the idle figure is 1.4 cores.
+## 40,000 clients
+
+An independent tester (a model) ran `scripts/measure-light-clients --setup 18` on an otherwise idle 32-vCPU AMD EPYC machine: 7 validators, 10,000 orders/s, proof `none`. The commits alternated.
+`de998ed3` adds an ingress thread and lower priorities for consensus. A dash means not within the 8 s that the script watches.
+
+| Run | Commit | Start, s | Cores without; with idle clients | p99 before the faults, ms | Normal after the halt; the kill, s | Failovers | Dropped | Waited for the host's CPUs, s |
+|---|---|---|---|---|---|---|---|---|
+| 1 | `15b1bd7e` | 4.5 | 2.55; 3.54 | 5.6-7.0 | -; - | 226,785 | 18,783 | 37 |
+| 2 | `de998ed3` | 4.9 | 2.68; 3.37 | 5.8-6.7 | -; - | 225,034 | 30,297 | 24 |
+| 3 | `15b1bd7e` | 4.6 | 2.00; 3.28 | 4.8-5.8 | -; 7 | 211,645 | 27,693 | 10 |
+| 4 | `de998ed3` | 4.4 | 1.86; 3.25 | 4.0-5.0 | -; - | 207,637 | 28,021 | 1 |
+| 5 | `15b1bd7e` | 4.3 | 1.88; 3.20 | 4.2-5.1 | 4; 5 | 159,419 | 7,912 | 1 |
+| 6 | `de998ed3` | 4.0 | 2.27; 3.06 | 3.8-4.4 | 5; 5 | 172,603 | 7,939 | 1 |
+
+Idle clients add 0.7 to 1.4 cores, within the target of 2. The chain itself takes 1.9 to 2.7 more. The target of 5 s for both recoveries was met in two runs of six. Runs 2 and 4 left 2 and 9 orders
+unresolved at the end of their 5 s drain. [C69](../bugs/c69-storm-after-a-halt.md) has the cause, and a fix that has not been run at this size.
+
+60 TypeScript clients in one process, on 4 validators, failed over twice each in a 9 s halt, and all traded 0.3 s after it. While the only running validators had restarted and refused logins, each
+made 5 failed attempts a second.
 
 ## What a false report can do
 

@@ -39,6 +39,10 @@ const maxExcusedStallMs = 2000;
 const haltMoveIntervalMs = 24_000;
 // Recent blocks follow the return of a quorum within half of this. Without it, all clients would move just then.
 const haltRecoveryTimeoutMs = 8000;
+// A report of a lost quorum counts only if the validator has shown no new block for this long, or none at all.
+const minHaltQuietMs = 1500;
+// The mean time after a halt in which a late reply more likely shows a busy validator than a dead one.
+const haltRecoveryDurationMs = 8000;
 const maxTimeoutFactor = 32;
 const timeoutFactorHalfLifeMs = 30_000;
 // After this many validators in a row were silent, the rest are tried concurrently.
@@ -81,6 +85,8 @@ export class Session {
   private readonly lagMonitor = new LagMonitor(Date.now(), performance.now());
   /** Set once the validator has reported a lost quorum in this stall, which is no reason to move until then. */
   private haltEndTimeMs: number | undefined;
+  private recoveryEndTimeMs = 0;
+  private moveTimeMs = 0;
   private connectTimeoutCount = 0;
   private ticker: NodeJS.Timeout | undefined;
   private attemptedLink: ValidatorLink | undefined;
@@ -229,6 +235,7 @@ export class Session {
     const link: ValidatorLink = new ValidatorLink(this.context, (message) => this.handleMessage(link, message), true);
     this.attemptedLink = link;
     this.haltEndTimeMs = undefined;
+    this.moveTimeMs = performance.now();
     this.validator = validator;
     try {
       await link.open(validator.addresses.client, validator.consensusKey, this.scaleTimeout(connectTimeoutMs));
@@ -313,10 +320,15 @@ export class Session {
 
   private updateHaltEndTime({ isQuorumLost, state }: MessageOf<"status">, nowMs: number): void {
     const jitter = 0.5 + Math.random();
-    if (isQuorumLost) this.haltEndTimeMs ??= nowMs + jitter * haltMoveIntervalMs;
-    else if (this.haltEndTimeMs === undefined || (state === "live" && !this.isStalled)) this.haltEndTimeMs = undefined;
-    else if (this.haltEndTimeMs > nowMs + 1.5 * haltRecoveryTimeoutMs)
+    const isQuiet = this.head.verifiedAtMs < Math.max(this.moveTimeMs, nowMs - minHaltQuietMs);
+    if (this.haltEndTimeMs === undefined) {
+      if (isQuorumLost && isQuiet) this.haltEndTimeMs = nowMs + jitter * haltMoveIntervalMs;
+    } else if (state === "live" && !this.isStalled && !(isQuorumLost && isQuiet)) {
+      this.haltEndTimeMs = undefined;
+      this.recoveryEndTimeMs = nowMs + jitter * haltRecoveryDurationMs;
+    } else if (!isQuorumLost && this.haltEndTimeMs > nowMs + 1.5 * haltRecoveryTimeoutMs) {
       this.haltEndTimeMs = nowMs + jitter * haltRecoveryTimeoutMs;
+    }
   }
 
   private checkPushedHead(link: ValidatorLink, ageSampleIntervalMs: number): void {
@@ -384,7 +396,9 @@ export class Session {
         link.close(new TimeoutError(`every order was ${state} for ${streakMs} ms`));
     };
     const unconfirmedTimeMs = this.handler.getOldestUnconfirmedTimeMs();
-    const isUrgent = this.handler.hasUnresolvedOrders() && !this.isHalted;
+    // A direct client has its connections already, so its moves cost no handshake.
+    const isRecovering = performance.now() < this.recoveryEndTimeMs && !this.handler.usesDirectPath();
+    const isUrgent = this.handler.hasUnresolvedOrders() && !this.isHalted && !isRecovering;
     if (this.probeTimeMs !== undefined) {
       const baseMs = isUrgent && !this.answers.isOverloadedAt(this.probeTimeMs) ? probeTimeoutMs : connectTimeoutMs;
       // No validator is better while all are silent.

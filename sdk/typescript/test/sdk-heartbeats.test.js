@@ -220,3 +220,21 @@ test("C63: a validator that admits its lag is left by the client's clock", async
     waitForUpdate(context, trader),
   );
 });
+
+test("C71: a false report of a lost quorum does not suspend the check for a lag", async (context) => {
+  const alterMessage = (message) => (message.kind === "status" ? { ...message, isQuorumLost: true } : message);
+  // A loaded machine can cause a move, or a pause in which the report counts.
+  await waitUntil(
+    "the lag monitor has seen the results of validator 0",
+    async () => {
+      const trader = await connectThrough(context, alterMessage);
+      const resultTimesMs = [];
+      trader.client.session.lagMonitor.onResult = (timeMs) => resultTimesMs.push(timeMs);
+      const { height } = trader.getStatus();
+      await waitUntil("20 blocks have passed", () => trader.getStatus().height > height + 20n);
+      trader.close();
+      return trader.failures.length === 0 && resultTimesMs.length > 0;
+    },
+    30_000,
+  );
+});

@@ -284,7 +284,8 @@ std::vector<protocol::OpenOrderView> Exchange::find_open_orders(AccountIndex acc
   return exchange::find_open_orders(*state_, account, ids);
 }
 
-std::vector<protocol::ClientOrderId> Exchange::list_deferred_cancels(AccountIndex account, uint64_t after_height) const {
+std::vector<protocol::ClientOrderId> Exchange::list_deferred_cancels(AccountIndex account,
+                                                                     uint64_t after_height) const {
   TUVALO_ASSERT(account < get_account_count());
   return exchange::list_deferred_cancels(*state_, account, after_height);
 }

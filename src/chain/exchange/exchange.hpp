@@ -145,9 +145,9 @@ class Exchange {
   // Those of `ids` that are open, in the same order.
   std::vector<protocol::OpenOrderView> find_open_orders(AccountIndex account,
                                                         std::span<const protocol::ClientOrderId> ids) const;
-  // The ids, unsorted, of the orders that are no longer open although their events are still to come: the resting orders
-  // cancelled above `after_height`, and all trigger orders. Every other change of an open order has an event with its id
-  // in the same block.
+  // The ids, unsorted, of the orders that are no longer open although their events are still to come: the resting
+  // orders cancelled above `after_height`, and all trigger orders. Every other change of an open order has an event
+  // with its id in the same block.
   std::vector<protocol::ClientOrderId> list_deferred_cancels(AccountIndex account, uint64_t after_height) const;
   size_t get_used_id_run_count(AccountIndex account) const;
   // The first and last id of each run of remembered client order ids.

@@ -1,5 +1,6 @@
 // Times the blocks of a chain with a million resting orders and no new ones, so that nearly all the work is that of the
-// heartbeats' pages. The argument is the number of accounts that share the orders. Times are one thread's processor time.
+// heartbeats' pages. The argument is the number of accounts that share the orders. Times are one thread's processor
+// time.
 #include <benchmark/benchmark.h>
 
 #include <ctime>
@@ -48,7 +49,8 @@ void time_blocks(benchmark::State& bench, ExecutedChain& chain, const std::strin
     bench.counters[prefix + "mean_ms"].value += duration_ms / timed_block_count;
     bench.counters[prefix + "max_ms"].value = std::max(bench.counters[prefix + "max_ms"].value, duration_ms);
     for (const HeartbeatEntry& entry : chain.state_proofs->get_entries())
-      bench.counters[prefix + "page_bytes"].value += static_cast<double>(entry.page_encoding.size()) / timed_block_count;
+      bench.counters[prefix + "page_bytes"].value +=
+          static_cast<double>(entry.page_encoding.size()) / timed_block_count;
   }
 }
 
@@ -58,6 +60,7 @@ void list_resting_orders(benchmark::State& bench) {
     genesis.markets.push_back({.name = "ETHUSDC"});
     ExecutedChain chain(genesis);
     std::vector<crypto::TraderKeys> traders;
+    traders.reserve(bench.range(0));
     for (int64_t index = 0; index < bench.range(0); ++index)
       traders.push_back(chain.add_trader(index, to_usd(100'000'000)));
     chain.run_blocks(21);

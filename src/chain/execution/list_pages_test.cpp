@@ -1,5 +1,6 @@
 // A client that merges the pages of an account's heartbeats must get the lists that the state holds.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <random>
 
@@ -109,12 +110,13 @@ struct ListPagesTest : testing::Test {
     } else if (kind < 15) {
       chain.submit(trader, CancelOrder{earlier_id, 1});
     } else if (kind < 25) {
-      chain.submit(trader, ModifyOrder{earlier_id, 1, chain.prices[1] + draw_integer(-20, 20), Size(draw_integer(1, 5))});
+      chain.submit(trader,
+                   ModifyOrder{earlier_id, 1, chain.prices[1] + draw_integer(-20, 20), Size(draw_integer(1, 5))});
     } else if (kind < 35) {
-      std::vector<AccountOperation> operations;
-      for (int count = 0; count < 2; ++count) {
-        operations.emplace_back(PlaceOrder{++last_ids.at(index), 1, Side::buy, chain.prices[1] + draw_integer(-30, 5),
-                                           Size(1), TimeInForce::post_only});
+      std::array<AccountOperation, 2> operations;
+      for (AccountOperation& operation : operations) {
+        const Price price = chain.prices[1] + draw_integer(-30, 5);
+        operation = PlaceOrder{++last_ids.at(index), 1, Side::buy, price, Size(1), TimeInForce::post_only};
       }
       submit_bundle(index, operations, true);
     } else {
@@ -158,9 +160,21 @@ TEST_F(ListPagesTest, OnlyTheFirstPageOfADeferredBulkCancelGrowsWithItsOrders) {
     EXPECT_EQ(page.changed_ids.size(), 1 + (block == 0 ? cancelled_count : exchange::bulk_cancels_per_block));
     const OpenedBlockPtr opened = open_block(chain.blocks.back(), decoded.get_cursor(), chain.keys, chain.pool).value();
     EXPECT_EQ(settler.settle(decoded.apply(opened), chain.pool)->header.hash, chain.results.back()->header.hash);
-    EXPECT_EQ(decode<State>(encode(chain.state))->get_exchange().list_deferred_cancels(0, decoded.get_height().value - 1).size(),
+    EXPECT_EQ(decode<State>(encode(chain.state))
+                  ->get_exchange()
+                  .list_deferred_cancels(0, decoded.get_height().value - 1)
+                  .size(),
               decoded.get_exchange().list_deferred_cancels(0, decoded.get_height().value - 1).size());
   }
+}
+
+TEST_F(ListPagesTest, KnownIssueC68OneBlockListsAllOrdersOfItsScheduledAccounts) {
+  constexpr size_t max_listed_count = exchange::bulk_cancels_per_block;
+  place_distant_orders(0, 0, 2 * max_listed_count);
+  run_through_scheduled_heartbeat();
+  const size_t listed_count = decode<ListPage>(get_entry(0).page_encoding)->open_orders.size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(listed_count, max_listed_count) << "C68: no budget bounds a block's pages",
+                          "C68: ");
 }
 
 TEST_F(ListPagesTest, MergedPagesEqualTheStateUnderRandomOrdersOfEveryType) {

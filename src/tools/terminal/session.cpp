@@ -108,9 +108,9 @@ Result<protocol::AccountSnapshot> Session::read_account_summary() {
 }
 
 std::future<Result<protocol::AccountSnapshot>> Session::start_account_read() {
-  // Votes confirm this detail at once, whereas a first proof can wait 1 s for a heartbeat.
+  // A first read can wait 0.9 s for a heartbeat.
   return std::async(std::launch::async,
-                    [this] { return trader_->read_account(protocol::AccountDetail::with_used_ids); });
+                    [this] { return trader_->read_account(protocol::AccountDetail::with_open_orders); });
 }
 
 Result<> Session::require_live_chain() {

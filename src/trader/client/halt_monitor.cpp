@@ -11,6 +11,9 @@ constexpr Duration min_quiet_duration = 1500ms;
 // This many blocks end a halt. For the delay after them, validators are busy with every client's heartbeat.
 constexpr uint64_t resumed_block_count = 8;
 constexpr Duration resumption_delay = 1s;
+// A mean. If all clients returned to their short timeouts together, the first moves would delay the replies to the
+// rest.
+constexpr Duration recovery_duration = 8s;
 
 void HaltMonitor::on_move(Instant now) {
   move_time_ = now;
@@ -27,10 +30,11 @@ void HaltMonitor::on_status(bool is_quorum_lost, const HeadTracker& head, Instan
   }
 }
 
-void HaltMonitor::on_result(protocol::Height height, Instant now) {
+void HaltMonitor::on_result(protocol::Height height, Instant now, const std::function<Duration(Duration)>& add_jitter) {
   if (!halt_height_ || height < *halt_height_ + resumed_block_count) return;
   halt_height_.reset();
   end_time_ = std::min(end_time_, now + resumption_delay);
+  recovery_end_time_ = now + add_jitter(recovery_duration);
 }
 
 }  // namespace tuvalo::client

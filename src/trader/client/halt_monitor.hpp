@@ -16,14 +16,17 @@ class HaltMonitor {
   // `add_jitter` maps a delay to one from half to one and a half times as long.
   void on_status(bool is_quorum_lost, const HeadTracker& head, Instant now,
                  const std::function<Duration(Duration)>& add_jitter);
-  void on_result(protocol::Height height, Instant now);
+  void on_result(protocol::Height height, Instant now, const std::function<Duration(Duration)>& add_jitter);
 
   // Until then, only a silent validator is left.
   Instant get_end_time() const { return end_time_; }
+  // Whether a halt has ended so recently that a late reply more likely shows a busy validator than a dead one.
+  bool is_recovering(Instant now) const { return now < recovery_end_time_; }
 
  private:
   Instant move_time_;
   Instant end_time_ = Instant::min();
+  Instant recovery_end_time_ = Instant::min();
   std::optional<protocol::Height> halt_height_;  // Set while a report counts, or has expired at this validator.
 };
 

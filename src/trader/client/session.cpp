@@ -80,9 +80,14 @@ void Session::set_timer(Instant deadline) {
   });
 }
 
+// A direct client has its connections already, so its moves cost no handshake.
+bool Session::avoids_handshakes() const {
+  const Instant now = context_.get_now();
+  return now < halt_monitor_.get_end_time() || (halt_monitor_.is_recovering(now) && !uses_direct_path());
+}
+
 bool Session::is_urgent() const {
-  const bool is_halted = context_.get_now() < halt_monitor_.get_end_time();
-  return reader_.is_busy() || (!is_halted && (orders_.get_unresolved_count() > 0 || is_stall_doubtful()));
+  return reader_.is_busy() || (!avoids_handshakes() && (orders_.get_unresolved_count() > 0 || is_stall_doubtful()));
 }
 
 Demand Session::get_demand() {
@@ -185,7 +190,7 @@ void Session::watch_lag() {
 
 void Session::probe_other_validator() {
   if (connector_.get_primary() == nullptr || orders_.get_unresolved_count() == 0) return;
-  if (context_.get_now() < halt_monitor_.get_end_time()) return;
+  if (avoids_handshakes()) return;
   // Each probe costs a light client a handshake. It moves in a stall anyway, unless promises show that blocks go on.
   if (!uses_direct_path() && is_primary_stalled_ && !monitor_.has_preconfirmation_since(stall_time_)) return;
   const Duration timeout = monitor_.scale_timeout(context_.options.timeouts.lag);

@@ -86,6 +86,7 @@ class Session final : public Client,
   void release_held_reads(Instant time);
   void adopt_primary(Link& link);
   // Orders cannot end in a halt, and the first heartbeat after it is pushed.
+  bool avoids_handshakes() const;
   bool is_urgent() const;
   bool is_stall_doubtful() const { return is_primary_stalled_ && state_ == ClientState::live; }
   void report_status();

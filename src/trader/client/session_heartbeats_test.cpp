@@ -183,6 +183,23 @@ TEST_F(HeartbeatTest, AClientWithOrdersMovesOnceInAHaltAndTradesAfterIt) {
   EXPECT_THAT(trader.errors, SizeIs(1));
 }
 
+// C69.
+TEST_F(HeartbeatTest, ALightClientStaysWithASlowValidatorOnlyInTheSecondsAfterAHalt) {
+  chain.is_halted = chain.is_quorum_lost = true;
+  chain.loop.run_for(6s);
+  chain.is_halted = chain.is_quorum_lost = false;
+  for (const bool is_recovering : {true, false}) {
+    chain.loop.run_for(is_recovering ? 3s : 30s);
+    const protocol::ValidatorIndex validator = trader.client->get_status().validator.value();
+    chain.loop.server_delays[ScriptedChain::get_port(validator)] = 150ms;
+    trader.submit(account);
+    ASSERT_TRUE(trader.wait_until_resolved());
+    EXPECT_EQ(trader.client->get_status().validator == validator, is_recovering);
+    chain.loop.server_delays.clear();
+  }
+  EXPECT_EQ(trader.saved, trader.submitted);
+}
+
 TEST_F(HeartbeatTest, AReportOfALostQuorumExcusesNoValidatorThatShowsNewBlocks) {
   chain.is_quorum_lost = true;
   chain.loop.run_for(3s);

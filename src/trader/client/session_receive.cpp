@@ -99,7 +99,7 @@ void Session::advance_head(const protocol::Hashed<protocol::ResultHeader>& heade
   status_time_ = time;
   // A block that was in flight during a halt would set an estimate that the next pause exceeds.
   if (time >= halt_monitor_.get_end_time()) lag_monitor_.on_result(header.time_ms, time);
-  halt_monitor_.on_result(header.height, time);
+  halt_monitor_.on_result(header.height, time, [this](Duration delay) { return context_.add_jitter(delay); });
   stall_prober_.on_progress(time);
   if (is_first) {
     for (Account& account : context_.accounts) {
