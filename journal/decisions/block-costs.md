@@ -99,3 +99,16 @@ Verification is a quarter of the benchmark machine's time, at 60 µs for each ch
 `EachMisbehavior/withhold_witnesses` then failed: a trader had 344 actions dropped and 216 saved. Over 30 other seeds the share of drops was 0.8% with the change and 1.0% without.
 The trader's ingress was the faulty validator. Its lane was rationed, so it asked one leader only, and at times that was itself. Its rounds failed, and the trader's later orders waited for the dropped ones.
 Letting every rationed ingress choose itself last fixed that test and failed another, so it was not kept. A faulty ingress can still void its light clients' promises on purpose, and they stay with it while other outcomes arrive.
+
+## All changes together
+
+`tuvalo bench` for 8 s with proof `none` on the benchmark machine, `36601c9f` and `4fffcf84` in turn. The second also has the [one window](one-window.md) and [two states](two-states.md). Every check passed.
+
+| | `36601c9f` | `4fffcf84` |
+|---|---|---|
+| 21 validators at 60,000/s: pre-confirmation p50; p99 | 7.6, 6.7, 5.9; 32, 26, 27 | 1.9, 2.2, 1.8; 13, 20, 11 |
+| Blocks/s | 18.4, 18.9, 19.3 | 19.2, 17.9, 19.5 |
+| 4 validators, a cascade at 150,000/s: refused of 1,200,000 | 82,994, 78,983, 49,376 | 27,007, 9,987, 1,125 |
+| Dropped | 0, 0, 0 | 1,975, 803, 26 |
+
+The drops are new, and were not traced. Our guess is that the window admits a longer backlog, so that orders expire where they used to be refused: finality's p99 was 0.6 s or more.

@@ -24,28 +24,32 @@ Names join_names(Names names, const Names& other_names) {
   return names;
 }
 
+Names list_order_term_names() {
+  return {"symbol",
+          "side",
+          "type",
+          "quantity",
+          "price",
+          "timeInForce",
+          "reduceOnly",
+          "closePosition",
+          "newClientOrderId",
+          "clientAlgoId",
+          "newOrderRespType",
+          "stopPrice",
+          "triggerPrice",
+          "maxSlippageBps",
+          "positionSide",
+          "priceMatch",
+          "selfTradePreventionMode",
+          "algoType",
+          "workingType",
+          "priceProtect",
+          "goodTillDate"};
+}
+
 std::map<std::string_view, Names> list_names_by_route() {
-  const Names terms{"symbol",
-                    "side",
-                    "type",
-                    "quantity",
-                    "price",
-                    "timeInForce",
-                    "reduceOnly",
-                    "closePosition",
-                    "newClientOrderId",
-                    "clientAlgoId",
-                    "newOrderRespType",
-                    "stopPrice",
-                    "triggerPrice",
-                    "maxSlippageBps",
-                    "positionSide",
-                    "priceMatch",
-                    "selfTradePreventionMode",
-                    "algoType",
-                    "workingType",
-                    "priceProtect",
-                    "goodTillDate"};
+  const Names terms = list_order_term_names();
   const Names reference{"symbol", "orderId", "origClientOrderId", "algoId", "clientAlgoId"};
   const Names page{"symbol", "startTime", "endTime", "limit", "page"};
   const std::pair<Names, Names> groups[] = {

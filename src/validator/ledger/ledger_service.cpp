@@ -186,6 +186,7 @@ bool LedgerService::is_replica_current() const {
 
 void LedgerService::copy_executed_state(Executor::StateHandler on_copied) {
   std::vector<execution::OpenedBlockPtr> later_blocks;
+  later_blocks.reserve(uncertified_blocks_.size());
   for (const ExecutedBlockPtr& block : uncertified_blocks_) later_blocks.push_back(block->opened);
   snapshotter_.copy_state(std::move(later_blocks), std::move(on_copied));
 }
