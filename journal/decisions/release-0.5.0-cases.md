@@ -23,3 +23,16 @@ Three had ended with an error in their set-up, and one had passed without its wi
 | X56 | | 0.23 s for 20,000 accounts and 1.02 s for 80,000, with a longest block of 11 ms. Beside builds and devnets it was 97 ms, against the script's limit of 100 |
 
 V48, X45, X48, X52, D32, K3, K12 and W23 to W25 have no such script, and were not run.
+
+## Again on `10f4ac0c`
+
+Another independent tester (a model) repeated these, apart from X55, and added G45's two scripts. Fourteen pass unchanged, and V45, V47, O11 and X49 pass as adapted above. This copy of O11 reads no history: it requires that every pre-confirmed order is final, and that
+`check --strict` passes. As second reader, the tester found the project's tests of V45, V47, W24 and W25 as strict as the reports. W23's counted only orders at the first price, although the bug's second order
+had the mark as its price. It now also requires one open order in all, and no position.
+
+| Run | Result |
+|---|---|
+| The samples of 0.3.0, 0.4.0 and 0.5.0 | All 26 tests pass. On an earlier run with overloaded cores one failed, because the gateway refused its order in a stall of 796 ms. The test now repeats an order after that refusal alone |
+| A devnet of 0.5.0 with an observer and a gateway, killed at 3,000 orders/s | Version 4 within 0.9 s. No filled order of the gateway was lost or executed twice. The audit cannot recompute a gateway's orders, so a second run had none, and passed `check --strict` |
+| A cascade on 21 validators and an observer, on four vCPUs of a loaded machine, proof `none`, 300 orders/s for 30 s | All 9,000 orders are final, with 1,560 liquidation fills and 1,166 of deleveraging. `check --strict` passed |
+| The same with proof `standard`, 120 markets and 500 orders/s | The cores did not carry it: 35% were refused. `check --strict` passed |

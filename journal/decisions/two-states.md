@@ -35,3 +35,18 @@ A misprediction delays one result by the time of a copy. `execution_bench` copie
 ## Tests
 
 `SpeculationTest.RollbackAppliesTheBlocksThatTheReplicaLacks`, `FaultyLeadersCauseOneRollbackPerPause` and `NoneStartsWhileTheReplicaLags`, beside the earlier ones.
+
+## An independent test
+
+An independent tester (a model) used a patched program that discards every speculation, or every n-th, on four vCPUs of a loaded machine with proof `none`. It found no diverging result. The one bug, [D34](../bugs/d34-snapshot-stored-after-mismatch.md), is in snapshots.
+
+| Run | Result |
+|---|---|
+| Three runs of 100,000 orders with extended types, epochs of 50 or 70 blocks, snapshots every 20 to 60, no pause after a rollback, and 45 kills or pauses | About 3,650 rollbacks. `check --strict` passed each time |
+| The upgrade from release 0.5.0, with every speculation discarded | `check --strict` passed |
+| Every speculation wrong, with the pause; 120,000 accounts, 240,000 resting orders, 1,000 orders/s, two alternating runs | 2 to 7 rollbacks per validator and run, and still 20 blocks/s. Finality p50 68-81 ms without and 79 with; p99 135-197 and 164-179; maximum 169-237 and 262-410 |
+| The unpatched program with 40,000 accounts at 3,000 orders/s. One trader sends 133 bad signatures in 14 s, to each validator in turn; two alternating runs | At most one rollback per validator and run. Finality p50 39-41 ms without and 40-41 with; p99 66-72 and 66-68 |
+| The same with one bad signature every 5.2 s, which outlasts the suspicion of a lane; one run | Three signatures, and one or two rollbacks per validator. p50 45 ms, p99 159 |
+| 120,000 accounts with a snapshot every 40 blocks, 14 kills, and 130,000 scattered or repeated ids of two accounts | 67 trade keys logged in after their authorization, within 1.3 s, and none after its revocation. 31 deposits were credited once. The audit passed |
+
+Two validators that restart in a halt refuse clients as `catching_up` wherever the last snapshot lies. So [the delay of a snapshot](list-pages.md) gave no read in eight such restarts.

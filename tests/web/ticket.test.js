@@ -70,6 +70,8 @@ test("W23: an order executes once through a lost reply, a reload and a retyped s
   await page.reload();
   await checkThatOrderIsBlocked(page, { price: "98000.0", size: "0.01" });
   assert.equal(await countOpenOrders(98_000), 1);
+  assert.equal((await cluster.listOpenOrders(0)).length, 1, "no second order may rest at the mark");
+  assert.deepEqual((await cluster.runTerminal(0, "positions")).positions, []);
   await page.getByRole("button", { name: "Dismiss" }).click();
   await page.locator("#submit-order:enabled").waitFor();
 });
