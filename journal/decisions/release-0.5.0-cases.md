@@ -36,3 +36,4 @@ had the mark as its price. It now also requires one open order in all, and no po
 | A devnet of 0.5.0 with an observer and a gateway, killed at 3,000 orders/s | Version 4 within 0.9 s. No filled order of the gateway was lost or executed twice. The audit cannot recompute a gateway's orders, so a second run had none, and passed `check --strict` |
 | A cascade on 21 validators and an observer, on four vCPUs of a loaded machine, proof `none`, 300 orders/s for 30 s | All 9,000 orders are final, with 1,560 liquidation fills and 1,166 of deleveraging. `check --strict` passed |
 | The same with proof `standard`, 120 markets and 500 orders/s | The cores did not carry it: 35% were refused. `check --strict` passed |
+| The same with proof `standard`, 120 markets and 200 orders/s | All 6,000 orders are final, with 1,380 liquidation fills, at 17 blocks/s. `check --strict` passed |
