@@ -15,4 +15,8 @@
 | An overdraft ends once the queue is empty, and the fixed bounds return | 5 of 8 |
 | Both rules above, and a drain while no block comes | 8 of 8 |
 
+Of the 13 hardest tests, 49 of 52 runs then passed on those seeds, and 51 of 52 on seeds 15 to 18. The limiters had passed 51 on seeds 11 to 14. No failure is a slow recovery. In one, the greatest finality delay after the load
+was 104 ms, for 100. In three runs of `StallingHostsAndRequotesAreAbsorbed`, clients left the direct path. The two that were traced had no pressure at any time, so that cause lies outside the window, and is not known.
+Sealing small batches at once while the network is busy passed 7 of 8 seeds of that test, against 6 of 8, which shows nothing. It was not kept.
+
 **Test.** `OverloadOf.TwiceTheCapacityKeepsTheRateAndTheCancelsAndEndsWithTheLoad/network`, with `--gtest_shuffle --gtest_random_seed=11`, which `sim/CMakeLists.txt` now runs.
