@@ -1,6 +1,6 @@
 # V64: two validators that dialled each other at once lost both connections
 
-**Found by** an engineer (a model), in the simulator's overload tests.
+**Found by** the author of flow control (a model), in the simulator's overload tests.
 
 **How it showed.** At the start, two validators stayed unconnected for 1.25 s.
 
