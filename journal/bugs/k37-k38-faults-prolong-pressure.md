@@ -12,7 +12,7 @@ were dropped. The checker found no broken promise. The trace shows proven rates 
 
 The estimate of the network's delay took the partition for a queue, and delayed fetches for 4 s after it. A sample now counts for at most 500 ms. That ended the refusals 2 s after the partition, but did not shorten the 1.65 s.
 
-On a devnet of four validators on four shared cores, at two and at six times what they carried, three blocks took 1.1 and 1.6 s after two validators had been paused for 2 s. At a low load they took 0.1 to 0.2 s.
+On a devnet of four validators on four shared cores, at two and at six times what they carried, three blocks took 1.0 and 1.6 s after two validators had been paused for 2 s. At a low load they took 0.1 to 0.2 s.
 
 ## K38: the path grows under pressure
 
