@@ -11,12 +11,16 @@ at the time of writing. `make format` generates this index.
 - [A checker that shares no code with the node](decisions/audit.md)
 - [The audit of a chain that started before protocol version 4](decisions/audit-of-upgraded-chains.md)
 - [The baseline](decisions/baseline.md)
+- [Sixteen hashes at a time](decisions/batched-hashing.md)
 - [Batch log: a short sync before each vote](decisions/batch-log.md)
 - [A block age that cannot be too low](decisions/block-age.md)
+- [What a block costs, with 21 validators](decisions/block-costs.md)
 - [Block time when clocks are wrong](decisions/block-time.md)
 - [The bridge contract](decisions/bridge-contract.md)
+- [Holds: the bridge fails closed](decisions/bridge-holds.md)
 - [The bridge process](decisions/bridge-process.md)
 - [Browser pages](decisions/browser-pages.md)
+- [A browser reaches validators over Noise and WebSocket](decisions/browser-transport.md)
 - [The build's time](decisions/build-time.md)
 - [An independent check of bundles and heartbeats](decisions/bundles-and-heartbeats-check.md)
 - [Bundles in the C++ SDK, the gateway and the load generator](decisions/bundles-in-the-cpp-sdk.md)
@@ -48,6 +52,8 @@ at the time of writing. `make format` generates this index.
 - [The exchange's speed](decisions/exchange-speed.md)
 - [Keeping the sequential part of execution small](decisions/execution-steps.md)
 - [Failed validators at the peak, and 100 validators](decisions/failed-validators-at-the-peak.md)
+- [Fee tiers, rebates and the venue's share](decisions/fee-tiers.md)
+- [Figures from before bundles](decisions/figures-before-bundles.md)
 - [Finality after direct promises](decisions/finality.md)
 - [One flow controller](decisions/flow-control.md)
 - [A table of multiples for each frequent key](decisions/frequent-keys.md)
@@ -56,14 +62,19 @@ at the time of writing. `make format` generates this index.
 - [Fuzzing behind the decoders](decisions/fuzzing.md)
 - [The gateway's state and latency](decisions/gateway.md)
 - [What a bot concludes from the gateway's answers](decisions/gateway-answers.md)
+- [A burst of 10,000 orders through the gateway](decisions/gateway-burst.md)
 - [A safe retry after a power loss, without a disk wait](decisions/gateway-durability.md)
 - [Where the gateway's added time goes](decisions/gateway-latency.md)
 - [What a gateway's lists say about rows that it lacks](decisions/gateway-list-completeness.md)
 - [One gateway for many accounts](decisions/gateway-many-accounts.md)
+- [Candles, tickers and books for bot frameworks](decisions/gateway-market-data.md)
+- [The gateway as a projection, in the simulator](decisions/gateway-projection.md)
+- [The gateway's rewritten tests, read a second time](decisions/gateway-test-successors.md)
 - [Heartbeats: results certify state and absence](decisions/heartbeats.md)
 - [Checking histories](decisions/history-check.md)
 - [History segments and pruning](decisions/history-segments.md)
 - [Limits of the HTTP server, and name lookups](decisions/http-limits.md)
+- [Huge pages for the state only](decisions/huge-pages.md)
 - [Profit at a paused mark pays for no other loss](decisions/kept-profit.md)
 - [Which batches a validator keeps and accepts](decisions/lane-retention.md)
 - [Noticing a failed leader sooner](decisions/leader-detection.md)
@@ -71,8 +82,13 @@ at the time of writing. `make format` generates this index.
 - [A static leader schedule, with suspicion in place of reputation](decisions/leader-schedule.md)
 - [Leads from the tests of release 0.4.0](decisions/leads.md)
 - [Our use of libraries and system calls, against their documentation](decisions/library-review.md)
+- [Reconnect storms of 40,000 light clients](decisions/light-client-storms.md)
+- [Attached orders, trailing stops and expiry](decisions/linked-orders.md)
 - [Finding accounts under water](decisions/liquidation-discovery.md)
+- [Pages: one validator proves open orders and used ids](decisions/list-pages.md)
+- [A second reading of the tests that pages replaced](decisions/list-pages-test-review.md)
 - [The load generator](decisions/load-generator.md)
+- [Maker protection](decisions/maker-protection.md)
 - [40,000 separate connections](decisions/many-connections.md)
 - [Moving marks so that nobody goes bankrupt](decisions/mark-moves.md)
 - [The cost of a message, a batch and a block](decisions/message-costs.md)
@@ -80,11 +96,15 @@ at the time of writing. `make format` generates this index.
 - [One identity per validator](decisions/one-identity-per-validator.md)
 - [One process per consensus key](decisions/one-process-per-key.md)
 - [One reference model for the tests and the audit](decisions/one-reference-model.md)
+- [One window in place of three limiters](decisions/one-window.md)
 - [Padding a block's outputs](decisions/output-padding.md)
 - [Overload: refuse early, and keep clients where they are](decisions/overload.md)
 - [Packaging](decisions/packaging.md)
+- [The trading page's tests, before and after it left the gateway](decisions/page-tests-after-the-gateway.md)
 - [Resuming after a long partition](decisions/partitions.md)
 - [One peer thread was the limit, not the links](decisions/peer-threads.md)
+- [Orders pegged to the oracle](decisions/pegged-orders.md)
+- [The predicted funding rate is not published](decisions/predicted-funding.md)
 - [When price sources agree](decisions/price-agreement.md)
 - [Evidence of a broken promise](decisions/promise-evidence.md)
 - [Where a pre-confirmation's time went](decisions/promise-latency.md)
@@ -116,11 +136,14 @@ at the time of writing. `make format` generates this index.
 - [Deriving stealth addresses](decisions/stealth-derivation.md)
 - [Stopping at a fork](decisions/stopping-at-a-fork.md)
 - [Keeping a trader's actions in order](decisions/streams.md)
+- [Sub-accounts, transfers and the roles of keys](decisions/sub-accounts-and-transfers.md)
 - [Order ids for programs that exit after one order](decisions/terminal-order-ids.md)
 - [Thread priorities](decisions/thread-priorities.md)
 - [Funding from the time-weighted premium](decisions/time-weighted-funding.md)
 - [The TLS transport](decisions/tls-transport.md)
+- [The trading page runs the SDK, and the gateway no longer serves it](decisions/trading-page-on-the-sdk.md)
 - [Two events: preconfirmed and sequenced](decisions/two-events.md)
+- [Two states instead of three](decisions/two-states.md)
 - [Bundles in the TypeScript SDK](decisions/typescript-sdk-bundles.md)
 - [Writing the TypeScript SDK from the documents](decisions/typescript-sdk-from-docs.md)
 - [The TypeScript SDK's speed](decisions/typescript-sdk-speed.md)
@@ -134,6 +157,7 @@ at the time of writing. `make format` generates this index.
 - [Review of the tests that changed with protocol version 4](decisions/version-4-test-review.md)
 - [Where the time goes](decisions/where-the-time-goes.md)
 - [Simulate whole nodes, not only state machines](decisions/whole-node-simulation.md)
+- [The successors of the limiters' tests](decisions/window-tests.md)
 - [Withdrawal authorizations without another round of signatures](decisions/withdrawal-authorization.md)
 - [Work and state in the exchange](decisions/work-and-collateral.md)
 
@@ -167,6 +191,9 @@ at the time of writing. `make format` generates this index.
 - [B14: a thief who stops or removes the honest validators avoids the lock](bugs/b14-stopped-validators-do-not-lock.md)
 - [B15: `contract deploy` accepted deposit ids that the chain had used](bugs/b15-deployment-reuses-deposit-ids.md)
 - [B16: a validator that was jailed while it was down raised a permanent alarm](bugs/b16-jailed-validator-locks.md)
+- [B17: bridges that restarted while their validators were down could not hold](bugs/b17-restarted-bridges-cannot-hold.md)
+- [B18: the bridge of a validator that had left held the contract forever once that validator stopped](bugs/b18-stopped-leaver-holds-forever.md)
+- [B19: a forged set dictated the gas of every lock and hold](bugs/b19-forged-set-raises-the-gas-of-a-lock.md)
 - [C1: deliveredHeight ran ahead of the emitted updates](bugs/c1-delivered-height.md)
 - [C2: a stop placed after a fill was not reduce-only](bugs/c2-stop-default.md)
 - [C3: order cancel called an open order not open](bugs/c3-cancel-not-open.md)
@@ -203,7 +230,7 @@ at the time of writing. `make format` generates this index.
 - [C34: commands called a partly connected chain stalled](bugs/c34-live-chain-called-stalled.md)
 - [C35: a C++ wait without a time limit failed at once](bugs/c35-infinite-wait.md)
 - [C36: a direct client whose first choice was down never connected](bugs/c36-direct-client-never-connects.md)
-- [C37 (partly open): no account could be read in a halt that left one validator ahead](bugs/c37-halt-with-unequal-heights.md)
+- [C37: no account could be read in a halt that left one validator ahead](bugs/c37-halt-with-unequal-heights.md)
 - [C38: a statement failed on an honest observer that started from a checkpoint](bugs/c38-checkpoint-observer-accused.md)
 - [C39: an idle gateway filled a 2 Mbit/s link with reads of the markets](bugs/c39-markets-polling-fills-link.md)
 - [C40: a large account's read never ended on a slow link](bugs/c40-large-read-on-a-slow-link.md)
@@ -226,11 +253,15 @@ at the time of writing. `make format` generates this index.
 - [C58: the TypeScript SDK refused `undefined` fields, and accepted two ineffective requests](bugs/c58-undefined-and-ineffective-fields.md)
 - [C59: a new TypeScript trader's read timed out in a halt](bugs/c59-first-read-in-a-halt-times-out.md)
 - [C60: a validator could withhold the markets from a subscriber for ever](bugs/c60-withheld-markets-unnoticed.md)
-- [C61: a first validator that never sends a heartbeat is kept](bugs/c61-first-validator-sends-no-heartbeat.md)
+- [C61: a first validator that never sends a heartbeat was kept](bugs/c61-first-validator-sends-no-heartbeat.md)
 - [C62: a failed connect hid the only validator's answer](bugs/c62-connect-error-hides-the-height.md)
 - [C63: a validator that replayed the chain slowly could hide updates without bound](bugs/c63-lagging-validator-hides-updates.md)
 - [C64: a lagging validator disconnected a client that could reach no other](bugs/c64-only-reachable-validator-lags.md)
 - [C65: late outcomes kept a client on a validator that refused every order](bugs/c65-late-outcomes-keep-a-refusing-validator.md)
+- [C66: a large account's used ids included those of attached orders](bugs/c66-attached-ids-listed-as-used.md)
+- [C67: a large bulk cancel made every block list the remaining orders](bugs/c67-deferred-cancel-lists-every-block.md)
+- [C69: light clients kept moving after a halt had ended](bugs/c69-storm-after-a-halt.md)
+- [C71: a false report of a lost quorum weakened the TypeScript SDK's check for a lag](bugs/c71-false-lost-quorum-suspends-lag-check.md)
 - [D1: a debited withdrawal had no proof](bugs/d1-unprovable-withdrawal.md)
 - [D2: history left with the old validator set](bugs/d2-history-lost-with-the-old-set.md)
 - [D3: the backfill gave up while the only holder was down](bugs/d3-backfill-gave-up.md)
@@ -264,6 +295,7 @@ at the time of writing. `make format` generates this index.
 - [D31: an observer reported damage after a block without outputs](bugs/d31-empty-record-called-damaged.md)
 - [D32: after a power loss in a catch-up, a validator joined a shorter branch](bugs/d32-power-loss-in-catch-up-joins-fork.md)
 - [D33: a running node that had lost a file of history stayed healthy](bugs/d33-lost-history-file-stays-healthy.md)
+- [D34: A snapshot from before a result mismatch was stored after it](bugs/d34-snapshot-stored-after-mismatch.md)
 - [F1: the search for refusals flooded overloaded links](bugs/f1-refusal-search-floods-links.md)
 - [F2: one abandoned proposal failed two more rounds](bugs/f2-abandoned-proposal-fails-later-rounds.md)
 - [G1: A failed cancel cancelled the resent order](bugs/g1-failed-cancel-kills-retry.md)
@@ -309,8 +341,8 @@ at the time of writing. `make format` generates this index.
 - [G42: A gateway with at most a third of stake reachable did not start](bugs/g42-no-start-with-one-validator.md)
 - [G43: A new journal gave a part of the history as the whole](bugs/g43-new-journal-omits-earlier-rows.md)
 - [G44: The account's unrealized profit differed from the sum of its positions'](bugs/g44-unrealized-profit-ignores-funding.md)
-- [G45: replies lack fields that NautilusTrader requires (open)](bugs/g45-binance-fields.md)
-- [G46: python-binance and Hummingbot need more than changed URLs (open)](bugs/g46-binance-ping.md)
+- [G45: replies lack fields that NautilusTrader requires](bugs/g45-binance-fields.md)
+- [G46: python-binance and Hummingbot need more than changed URLs](bugs/g46-binance-ping.md)
 - [G47: ccxt's WebSocket methods failed with their documented options](bugs/g47-ccxt-websocket-options-refused.md)
 - [G48: after a restart, an API key reached another account](bugs/g48-duplicate-account-wins-after-restart.md)
 - [G49: a reused name gave its old API key the new account](bugs/g49-reused-name-keeps-api-key.md)
@@ -319,6 +351,13 @@ at the time of writing. `make format` generates this index.
 - [G52: WebSocket clients that do not read could exhaust the gateway's memory](bugs/g52-websocket-queues-have-no-total.md)
 - [G53: the gateway ignored misnamed key files without a message](bugs/g53-misnamed-key-files-ignored-silently.md)
 - [G54: one client's subscriptions delayed every account](bugs/g54-subscriptions-have-no-total.md)
+- [G60: an attached order that grew in an outage was reported as filled](bugs/g60-resized-attachment-reported-filled.md)
+- [G61: a journal opened an archive that another copy of it had rewritten](bugs/g61-archive-of-another-journal.md)
+- [G62: 5,000 accounts that trade needed 8 GB and 35,000 file descriptors](bugs/g62-traded-accounts-exhaust-memory.md)
+- [G63: candles lacked prices, and a stream did not close the candle before a halt](bugs/g63-streamed-candles-are-partial.md)
+- [G64: a crossed, unsorted or rescaled book was served](bugs/g64-reference-book-unchecked.md)
+- [G65: an evicted order "did not exist"](bugs/g65-evicted-order-does-not-exist.md)
+- [G67: an attached order that had ended was said never to have existed](bugs/g67-ended-attachment-denied.md)
 - [K1: an order was dropped although its leader kept the promise](bugs/k1-stream-wait.md)
 - [K2: A long outage lost trades and invented prices](bugs/k2-outage-loses-trades.md)
 - [K3: Orders stayed unknown in the gateway](bugs/k3-gateway-unknown-orders.md)
@@ -352,7 +391,10 @@ at the time of writing. `make format` generates this index.
 - [K31: a faulty lane fails honest leaders' rounds (partly open)](bugs/k31-faulty-lane-fails-rounds.md)
 - [K32: `tls.key` alone got epoch secrets, and the operator token travelled in clear](bugs/k32-tls-key-gets-secrets.md)
 - [K33: a surge refuses accounts that are far below their share](bugs/k33-surge-refuses-quiet-accounts.md)
-- [K34: four times the capacity of execution stops all admission (open)](bugs/k34-execution-overload-refuses-cancels.md)
+- [K34: four times the capacity of execution stopped all admission](bugs/k34-execution-overload-refuses-cancels.md)
+- [K35: a validator whose lane no block took rationed its clients for good](bugs/k35-excluded-lane-refuses-orders.md)
+- [K36: one lane escaped the pressure on full links, and slowed every block](bugs/k36-one-lane-escapes-pressure.md)
+- [K37, K38: faults that prolong the pressure (open)](bugs/k37-k38-faults-prolong-pressure.md)
 - [L1: byte rates near zero were accepted](bugs/l1-byte-rates-starve-the-node.md)
 - [L2: `tuvalo check` refused histories of release 0.1.0](bugs/l2-first-history-format.md)
 - [L3: a gateway order of release 0.3.0 executed twice](bugs/l3-counter-ids-execute-twice.md)
@@ -444,6 +486,7 @@ at the time of writing. `make format` generates this index.
 - [V61: two sources that froze in a spike outvoted the one that returned from it](bugs/v61-frozen-spike-outvotes-returning-source.md)
 - [V62: the HTTP client took a reply with status 103 for the final one](bugs/v62-informational-reply-taken-as-final.md)
 - [V63: a burst of idle connections got a prompt client refused](bugs/v63-accept-batch-fills-the-connection-table.md)
+- [V64: two validators that dialled each other at once lost both connections](bugs/v64-simultaneous-dials-lose-both.md)
 - [W1: The ticket executed a resent order twice](bugs/w1-ticket-repeats-order.md)
 - [W2: The error of a repeated request was shown as a refusal](bugs/w2-browser-repeats-request.md)
 - [W3: An unresolved id swallowed a later order](bugs/w3-unresolved-id-swallows-order.md)
@@ -463,6 +506,13 @@ at the time of writing. `make format` generates this index.
 - [W23: A retry after a reload bought twice](bugs/w23-reload-changes-the-retry.md)
 - [W24: A deliberate equal order was not sent](bugs/w24-equal-order-is-not-sent.md)
 - [W25: A cancel lost its notice on a reload](bugs/w25-cancel-notice-lost-on-reload.md)
+- [W26: A deposit that never happened was shown as credited](bugs/w26-credit-goes-to-dropped-deposit.md)
+- [W27: The page withdrew to the token's own contract](bugs/w27-withdrawal-to-the-token.md)
+- [W28: The page hid a held or locked bridge, and kept one bridge's word for the fee](bugs/w28-bridge-state-not-shown.md)
+- [W29: A withdrawal could not be redeemed from another browser](bugs/w29-withdrawal-lost-with-storage.md)
+- [W30: An order had wrong fill totals after skipped updates](bugs/w30-fills-after-skipped-updates.md)
+- [W31: A damaged record locked the trader out, and a failed write had no explanation](bugs/w31-damaged-record.md)
+- [W32: Saving a trade-only key overwrote the saved phrase](bugs/w32-trade-key-replaces-saved-secret.md)
 - [X1: a price gap in two markets killed every validator](bugs/x1-overdrawn-budget.md)
 - [X2: the insurance fund went negative, and no later snapshot loaded](bugs/x2-negative-fund.md)
 - [X2: snapshots that could not be loaded replaced those that could](bugs/x2-unloadable-snapshots.md)
@@ -530,3 +580,9 @@ at the time of writing. `make format` generates this index.
 - [X64: one paused market's kept profit made another's wrong mark final](bugs/x64-kept-profit-stops-a-correction.md)
 - [X65: profit at a wrong mark that no pause keeps pays for another market's loss (open)](bugs/x65-unpaused-wrong-mark-pays-other-loss.md)
 - [X66: an account below its kept profit closed at the top of a spike](bugs/x66-account-below-kept-profit-closes-at-spike.md)
+- [X67: maker protection filled nearly twice its limit](bugs/x67-protection-fills-twice-its-limit.md)
+- [X68: a pegged order that could not fill refused every post-only order](bugs/x68-dead-peg-refuses-post-only.md)
+- [X69: the expiry of cancelled orders had no bound](bugs/x69-expiry-of-cancelled-orders-unbounded.md)
+- [X70: an entry outlived its stop-loss](bugs/x70-entry-outlives-its-stop-loss.md)
+- [X71: a change of an entry ignored its attached orders](bugs/x71-changed-entry-ignores-its-attachments.md)
+- [X72: the failed checks of many accounts stalled a block](bugs/x72-failed-checks-have-no-block-limit.md)

@@ -67,3 +67,15 @@ Two faulty validators in a row can hold a client for up to 36 s, during which it
 ## What the measurement leaves out
 
 The clients of a shard share a signature cache and a handshake queue. Separate hosts would have neither, and would reach the validators faster at the start.
+
+## 40,000 clients with the longer timeout after a halt
+
+`15b1bd7e` and `d344cdbf`, which has [C69](../bugs/c69-storm-after-a-halt.md)'s fix, in turn on the same 32 vCPUs, with 7 validators.
+
+| | `15b1bd7e` | `d344cdbf` |
+|---|---|---|
+| Normal after a 10 s halt, s | Over 8, over 8, 7 | 3, 3, 4 |
+| Normal after 2 validators die, s | 5, 6, 5 | 5, 7, 6 |
+| Failovers in the whole run | 181,000-197,000 | 153,000-171,000 |
+
+The target of 5 s now holds after a halt, and not after the deaths. Each client still moves about four times in a run.

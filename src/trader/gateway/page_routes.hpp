@@ -1,4 +1,4 @@
-// The endpoints that the trading page needs beyond Binance's API.
+// The endpoints under /tuvalo, which Binance's API lacks.
 #pragma once
 
 #include "gateway/routes.hpp"

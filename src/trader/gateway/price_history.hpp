@@ -1,4 +1,4 @@
-// Each market's recent oracle prices, for the trading page's chart. They are kept in memory only.
+// Each market's recent oracle prices, for GET /tuvalo/v1/prices. They are kept in memory only.
 #pragma once
 
 #include <deque>
