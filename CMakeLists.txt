@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(tuvalo VERSION 0.5.0 LANGUAGES CXX)
+project(tuvalo VERSION 0.6.0 LANGUAGES CXX)
 
 option(TUVALO_TESTS "Build the tests, the simulator and the microbenchmarks" OFF)
 set(TUVALO_SANITIZE "" CACHE STRING "Value for -fsanitize=, such as address,undefined or thread")
