@@ -82,7 +82,8 @@ class Run:
     def __init__(self, samples: list[Sample], report_paths: list[pathlib.Path]) -> None:
         self.samples = sorted(samples, key=lambda sample: sample.host_index)
         self.validators = [sample for sample in self.samples if sample.fields["is_validator"]]
-        self.load_hosts = self.samples[len(self.validators):]
+        self.verifiers = [sample for sample in self.samples if sample.fields["is_verifier"]]
+        self.load_hosts = self.samples[len(self.validators):len(self.samples) - len(self.verifiers)]
         self.name: str = samples[0].fields["run"]
         self.shard_reports = {int(path.name.split(".")[-2]): json.loads(path.read_text() or "{}") for path in report_paths}
         self.report: dict[str, Any] = {}
@@ -137,9 +138,10 @@ class Run:
             "Sent packets/s": lambda sample: sample.get_max_rate("link/", "sent_packets"),
             "TCP retransmissions/s": lambda sample: sample.get_rate("tcp/retransmissions"),
         }
-        print_table("Resources, for the median / the 90th percentile / the highest host:", ["", "Validators", "Load hosts"],
+        print_table("Resources, for the median / the 90th percentile / the highest host:", ["", "Validators", "Load hosts", "Verifiers"],
                     ([label, *(format_quantiles([float(get(sample)) for sample in samples], (0.5, 0.9, 1))
-                               for samples in (self.validators, self.load_hosts))] for label, get in getters.items()))
+                               for samples in (self.validators, self.load_hosts, self.verifiers))]
+                     for label, get in getters.items()))
 
     def print_threads(self, role: str, samples: list[Sample]) -> None:
         rows = []
@@ -159,7 +161,7 @@ class Run:
                  round(sample.get_rate("metric/admitted_orders_total")), round(sample.get_rate("metric/carried_orders_total")),
                  format_quantiles(self.list_round_trips_ms(sample.host_index)), last_counts[sample.host_index],
                  format_latency(self.shard_reports.get(sample.host_index, {}), "preconfirmation_ms")]
-                for sample in self.samples]
+                for sample in self.validators + self.load_hosts]
         print_table("Hosts, validators first:", ["Host", "Processor", "Stolen vCPUs", "Idle vCPUs", "Admitted/s", "Carried/s",
                                                  "Bare round trip", f"Last to certify, of {len(certified_blocks)} blocks",
                                                  "Its clients' pre-confirmation"], rows)

@@ -292,3 +292,10 @@ With 40,000 clients the generator's own lag had a p99 of 795 ms, so that row sho
 | 400,000/s | 2.4 | 1.7 | 0.3 | 3.5 | 35% |
 
 The last validators were again the starved ones. At 400,000/s host 9 lost 2.8 vCPUs and was last for 215 of 285 blocks. A load host's clients take 1.0 vCPU, a quarter of it in the kernel, and its tunnel as much again.
+
+## The headline set-up: questions
+
+No earlier set had verifier hosts, so the `standard` proof has never run at this rate. It needs about 210 cores for its checks alone, which no single machine here has.
+
+1. Set 9, with two verifier hosts for each validator: is 150,000 orders/s carried, and what do the checks add to finality and to refusals? Where do the worst 2 s under kills and 40,000 clients stand?
+2. Set 10: how do the finished release, release 0.5.0 and the probe compare in turn, in runs of 60 s? Does a run with a power loss on every validator pass `check --strict`?
