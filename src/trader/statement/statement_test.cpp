@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <boost/json.hpp>
+#include <set>
 
 #include "observer/observer_testing.hpp"
 #include "statement/disclosure.hpp"
@@ -124,21 +125,25 @@ TEST_F(StatementTest, ResumesFromAFileAfterAnyInterruption) {
     chain.add_block({{&account}, 8, {}, allowed_count % 3 == 0});
     observer.poll_upstream(1);
   }
-  // The account's prefixes are those that every repetition sends. The others are random.
-  constexpr int repetition_count = 16;
-  std::map<Bytes, int> request_counts;
-  for (int repetition = 0; repetition < repetition_count; ++repetition) {
+  // The account's buckets are those that every repetition requests. The others are random samples, each of which
+  // contains a given bucket with a probability under 0.6.
+  std::multiset<Bytes> common_buckets;
+  for (int repetition = 0; repetition < 64; ++repetition) {
     Statement resumed = statement;
+    std::multiset<Bytes> buckets;
     require_value(update(resumed, [&](const net::HttpRequest& request, auto&) {
       if (request.body.empty()) return;
       const auto lookup = require_value(decode<api::LookupRequest>(to_bytes(request.body)));
-      for (const api::EpochBucket& bucket : lookup.buckets) ++request_counts[encode(bucket)];
+      for (const api::EpochBucket& bucket : lookup.buckets) {
+        EXPECT_GE(bucket.epoch, statement.epoch_info.epoch);
+        buckets.insert(encode(bucket));
+      }
     }));
     EXPECT_EQ(get_notes(resumed), account.notes);
+    const std::multiset<Bytes> earlier_buckets = repetition == 0 ? buckets : std::exchange(common_buckets, {});
+    std::ranges::set_intersection(earlier_buckets, buckets, std::inserter(common_buckets, common_buckets.end()));
   }
-  int bucket_count = 0;
-  for (const auto& [bucket, count] : request_counts) bucket_count += count / repetition_count;
-  EXPECT_LE(bucket_count, 8);
+  EXPECT_LE(common_buckets.size(), 8);
   EXPECT_THAT(load_statement(disk, "/state", other.keys.viewer_key).error().message, HasSubstr("another viewer key"));
 }
 
