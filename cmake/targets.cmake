@@ -20,7 +20,7 @@ function(tuvalo_add_library name)
 
   if(test_sources)
     add_executable(${name}_test ${test_sources})
-    target_link_libraries(${name}_test PRIVATE tuvalo_${name} ${arg_PRIVATE} ${arg_TEST} GTest::gmock GTest::gtest_main)
+    target_link_libraries(${name}_test PRIVATE tuvalo_${name} ${arg_PRIVATE} ${arg_TEST} GTest::gmock seeded_test_main)
     add_dependencies(unit_tests ${name}_test)
     gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 TEST_PREFIX ${name}.
                          WORKING_DIRECTORY ${PROJECT_SOURCE_DIR} PROPERTIES TIMEOUT 900 LABELS unit)

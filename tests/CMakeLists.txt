@@ -1,6 +1,7 @@
 # Tests of real processes, through the command line, HTTP and the SDK.
 add_subdirectory(fuzz)
 add_subdirectory(path_probe)
+add_subdirectory(seeding)
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS *_test.cpp harness/*.cpp)
 add_executable(system_test ${sources})
 add_dependencies(system_test tuvalo)

@@ -1,6 +1,8 @@
 // Values for tests of the stores and of code above them.
 #pragma once
 
+#include <cstdlib>
+
 #include "storage/memory_file_system.hpp"
 #include "storage/result_store.hpp"
 
@@ -49,10 +51,11 @@ inline std::vector<StoredUpdate> make_test_updates(uint64_t seed, size_t update_
 // A directory that is removed with this object.
 class TemporaryDirectory {
  public:
-  TemporaryDirectory()
-      : path_(std::filesystem::temp_directory_path() /
-              ("tuvalo-test-" + to_hex(crypto::get_system_random().generate_bytes<8>()))) {
-    require_value(get_posix_file_system().create_directory(path_));
+  // Concurrent runs of a test have equal random streams, so mkdtemp chooses the name.
+  TemporaryDirectory() {
+    std::string path = std::filesystem::temp_directory_path() / "tuvalo-test-XXXXXX";
+    if (mkdtemp(path.data()) == nullptr) throw std::system_error(errno, std::generic_category(), path);
+    path_ = path;
   }
   TemporaryDirectory(const TemporaryDirectory&) = delete;
   TemporaryDirectory& operator=(const TemporaryDirectory&) = delete;
