@@ -43,10 +43,14 @@ TEST(SessionCacheTest, ConcurrentEvictionNeverReturnsAnotherSessionsContext) {
   SessionCache cache(8);
   std::atomic<size_t> hit_count = 0;
   std::atomic<size_t> mismatch_count = 0;
+  // Every lookup misses while a writer is preempted, so a fixed count of steps guarantees no hit.
+  constexpr size_t min_hit_count = 10'000;
+  const auto deadline = std::chrono::steady_clock::now() + std::chrono::minutes(2);
+  const auto needs_hits = [&] { return hit_count < min_hit_count && std::chrono::steady_clock::now() < deadline; };
   std::vector<std::jthread> threads;
   for (size_t stride = 1; stride <= 4; ++stride) {
     threads.emplace_back([&, stride] {
-      for (size_t step = 0; step < 200'000; ++step) {
+      for (size_t step = 0; step < 200'000 || needs_hits(); ++step) {
         const auto& [key, expected] = sessions[step * stride % session_count];
         if (const auto context = cache.find(key)) {
           ++hit_count;
@@ -58,7 +62,7 @@ TEST(SessionCacheTest, ConcurrentEvictionNeverReturnsAnotherSessionsContext) {
     });
   }
   threads.clear();
-  EXPECT_GT(hit_count, 0);
+  EXPECT_GE(hit_count, min_hit_count);
   EXPECT_EQ(mismatch_count, 0);
 }
 
