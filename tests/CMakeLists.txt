@@ -26,10 +26,10 @@ add_dependencies(system_test tuvalo-next)
 file(GLOB_RECURSE node_tests CONFIGURE_DEPENDS *.test.js ${PROJECT_SOURCE_DIR}/sdk/typescript/test/*.test.js)
 foreach(test_file IN LISTS node_tests)
   cmake_path(GET test_file STEM name)
+  set(launcher ${PROJECT_SOURCE_DIR}/scripts/avoid-full-hour)
   # The genesis of a released sample fixes its ports.
-  set(launcher "")
   if(name MATCHES "^previous_release")
-    set(launcher ${PROJECT_SOURCE_DIR}/scripts/isolate-network)
+    list(APPEND launcher ${PROJECT_SOURCE_DIR}/scripts/isolate-network)
   endif()
   add_test(NAME node.${name} COMMAND ${launcher} env TUVALO_PROGRAM=$<TARGET_FILE:tuvalo> node ${test_file}
            WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
