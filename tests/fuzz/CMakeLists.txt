@@ -7,6 +7,6 @@ target_link_libraries(fuzz_targets PUBLIC simulator tuvalo_devnet tuvalo_gateway
 
 if(TUVALO_SANITIZE MATCHES fuzzer)
   add_executable(fuzz ${PROJECT_SOURCE_DIR}/sim/substitute_signature.cpp)
-  target_link_libraries(fuzz PRIVATE fuzz_targets)
+  target_link_libraries(fuzz PRIVATE fuzz_targets seeded_entropy)
   target_link_options(fuzz PRIVATE -fsanitize=fuzzer -Wl,--wrap=XXH3_64bits_withSeed)
 endif()
