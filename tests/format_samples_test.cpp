@@ -229,7 +229,7 @@ TEST_F(FormatSamplesTest, GatewayMarketHistoryOpens) {
   for (const auto& record : require_value(decode<Records>(record_bytes))) replayed.apply(record);
   const Bytes checkpoint = read_sample("market-history-checkpoint", [&] { return replayed.encode_checkpoint(); });
   for (const auto& history : {replayed, require_value(gateway::MarketHistory::decode_checkpoint(checkpoint))}) {
-    EXPECT_THAT(history.list_candles(1, 60'000), testing::ElementsAre(candle));
+    EXPECT_THAT(history.get_series(1, 60'000).candles, testing::ElementsAre(candle));
     EXPECT_EQ(history.get_funding_rates().at({3'600'000, 1}).rate_ppb, -7);
   }
 }

@@ -8,6 +8,6 @@
 | After a halt of 2 minutes, the last candle before it never had an event with `x` true | The stream looked back two intervals | It continues from the last mark that it published |
 | The observer's candles lacked a settlement price, which is the market's last mark | That price is not in `oracle_prices` | The index reads `market_states` too |
 
-Without an observer, a candle that the gateway sampled in part still counts as whole. That is the known issue G66.
+Without an observer, a candle that the gateway sampled in part still counted as whole. [G66](g66-sampled-candles.md) replaced the sampling.
 
-**Tests.** `tests/gateway/gateway_market_data.test.js`, `MarketDataServiceTest.TheLastCandleBeforeAHaltIsClosedAfterIt` and `CandleIndexTest.ASettlementPriceIsTheLastMark`.
+**Tests.** `tests/gateway/gateway_market_data.test.js`, `CandleStreamsTest.TheLastCandleBeforeAHaltIsClosedAfterIt` and `CandleIndexTest.ASettlementPriceIsTheLastMark`.

@@ -126,7 +126,7 @@ void run_checkpoint(ByteView input) {
   std::ignore = consensus::decode_safety_record(input);
   std::ignore = gateway::OrderStore::decode_checkpoint(input);
   if (const auto history = gateway::MarketHistory::decode_checkpoint(input)) {
-    std::ignore = history->list_candles(0, 300'000);
+    std::ignore = history->get_series(0, 300'000);
   }
 }
 

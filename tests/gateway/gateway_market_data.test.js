@@ -6,7 +6,7 @@ import { waitUntil } from "../harness/devnet.js";
 import { fetchJson } from "../harness/observations.js";
 import { startFrameworkDevnet, waitForMessage } from "./framework_testing.js";
 import { stopProcess } from "./gateway_devnet.js";
-import { openSocket } from "./order_testing.js";
+import { callUntilAnswered, openSocket } from "./order_testing.js";
 
 const readPublic = async (gateway, target) => (await gateway.send("GET", `/fapi/v1/${target}`)).body;
 
@@ -127,19 +127,49 @@ test("market data", async (context) => {
     }
   });
 
-  await context.test("without the observer, the gateway serves its own samples and reports what it lacks", async () => {
+  const setPrices = async (...pricesTicks) => {
+    const url = `${devnet.validators[0].http_url}/v1/markets`;
+    for (const priceTicks of pricesTicks) {
+      await devnet.setPrice(0, priceTicks);
+      const hasPrice = async () => (await fetchJson(url)).markets[0].oracle_price_ticks === priceTicks;
+      await waitUntil("the chain has the price", hasPrice);
+    }
+  };
+  const assertExtremes = async (reader, high, low) => {
+    const readUntilCurrent = (target) =>
+      waitUntil(`${target} is current`, async () => {
+        const reply = await readPublic(reader, target);
+        return reply.code !== -1001 && reply;
+      });
+    const candles = await readUntilCurrent("klines?symbol=BTCUSDC&interval=1w&startTime=0");
+    const ticker = await readUntilCurrent("ticker/24hr?symbol=BTCUSDC");
+    // A gateway starts 6,144 blocks below the head, and must refuse both on a longer chain.
+    if (candles.code === -1007 && ticker.code === -1007 && (await devnet.getHeight()) > 6_144) return;
+    assert.equal(Math.max(...candles.map((candle) => candle[2])), high);
+    assert.equal(Math.min(...candles.map((candle) => candle[3])), low);
+    assert.deepEqual([ticker.highPrice, ticker.lowPrice].map(Number), [high, low]);
+  };
+
+  await context.test("without the observer, the gateway reads the prices from the validators", async () => {
     await stopProcess(observer);
-    assert.equal((await readPublic(gateway, "klines?symbol=BTCUSDC&interval=1m")).at(-1)[4], "100200.0");
-    assert.match((await readPublic(gateway, "klines?symbol=BTCUSDC&interval=1m&startTime=1")).msg, /has no candles/);
+    const candles = await callUntilAnswered(gateway, "GET", "klines", { symbol: "BTCUSDC", interval: "1m" });
+    assert.equal(candles.at(-1)[4], "100200.0");
   });
 
-  await context.test("known issue G66: without an observer, a candle that was sampled in part is refused", async () => {
-    const lateGateway = await devnet.startGateway(3);
-    const [[openTime]] = await waitUntil("the gateway has a sample", async () => {
-      const candles = await readPublic(lateGateway, "klines?symbol=BTCUSDC&interval=1w");
-      return candles.length > 0 && candles;
-    });
-    const reply = await readPublic(lateGateway, `klines?symbol=BTCUSDC&interval=1w&startTime=${openTime}`);
-    assert.throws(() => assert.equal(reply.code, -1007), { actual: undefined });
+  await context.test("G66: candles and tickers have the prices of blocks that the gateway missed", async () => {
+    let lateGateway = await devnet.startGateway(3);
+    await assertExtremes(lateGateway, 101_000, 99_000);
+
+    process.kill(lateGateway.pid, "SIGSTOP");
+    await setPrices(1_015_000, 1_002_000).finally(() => process.kill(lateGateway.pid, "SIGCONT"));
+    const resumeTimeMs = Date.now();
+    const hasLaterMark = async () => (await readPublic(lateGateway, "ticker/price"))[0]?.time > resumeTimeMs;
+    await waitUntil("the gateway has a later mark", hasLaterMark);
+    await assertExtremes(lateGateway, 101_500, 99_000);
+
+    await stopProcess(lateGateway, "SIGKILL");
+    await setPrices(988_000, 1_002_000);
+    lateGateway = await devnet.startGateway(3);
+    await assertExtremes(lateGateway, 101_500, 98_800);
   });
 });

@@ -79,7 +79,6 @@ test("without the statement, only a page that could have earlier rows gets -1007
   assert.equal((await listRows(unused, "income")).code, -1007);
 
   const candles = { symbol: "BTCUSDC", interval: "1m" };
-  assert.match((await listRows(unused, "markPriceKlines", { ...candles, startTime: 1 })).msg, /has no candles/);
   const [[startTime]] = await callUntilAnswered(unused, "GET", "markPriceKlines", candles);
   assert.equal((await listRows(unused, "markPriceKlines", { ...candles, startTime, limit: 1 }))[0][0], startTime);
   assert.ok(Array.isArray(await callUntilAnswered(unused, "GET", "fundingRate", { startTime: 0 })));

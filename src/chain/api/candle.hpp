@@ -1,7 +1,7 @@
 // The first, highest, lowest and last oracle price of a market in an interval.
 #pragma once
 
-#include "protocol/trading.hpp"
+#include "protocol/public_result.hpp"
 
 namespace tuvalo::api {
 
@@ -26,6 +26,16 @@ constexpr uint64_t get_open_time_ms(uint64_t time_ms, uint64_t interval_ms) {
   // Weeks start on Monday, and time 0 was a Thursday.
   const uint64_t offset_ms = interval_ms == week_ms ? 3 * day_ms : 0;
   return time_ms - std::min(time_ms, (time_ms % interval_ms + offset_ms) % interval_ms);
+}
+
+// The prices that a block adds to the candles. A settlement price is its market's last.
+inline std::vector<protocol::OraclePrice> list_candle_prices(const protocol::PublicResult& result) {
+  std::vector<protocol::OraclePrice> prices = result.oracle_prices;
+  for (const protocol::SetMarketState& change : result.market_states) {
+    if (change.state == protocol::MarketState::settled && change.settlement_price.value != 0)
+      prices.push_back({change.market, change.settlement_price});
+  }
+  return prices;
 }
 
 inline Candle join_candles(const Candle& earlier, const Candle& later) {

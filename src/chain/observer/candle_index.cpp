@@ -51,12 +51,7 @@ StorageResult<std::unique_ptr<CandleIndex>> CandleIndex::open(const storage::Pat
 }
 
 void CandleIndex::add_prices(const protocol::ResultHeader& header, const protocol::PublicResult& result) {
-  std::vector<protocol::OraclePrice> prices = result.oracle_prices;
-  for (const protocol::SetMarketState& change : result.market_states) {
-    if (change.state == protocol::MarketState::settled && change.settlement_price.value != 0)
-      prices.push_back({change.market, change.settlement_price});
-  }
-  for (const auto& [market, price] : prices) {
+  for (const auto& [market, price] : api::list_candle_prices(result)) {
     for (const uint64_t interval_ms : stored_intervals_ms) {
       const uint64_t time_ms = api::get_open_time_ms(header.time_ms, interval_ms);
       const StoredCandle part{{time_ms, price, price, price, price}, header.height, header.height};

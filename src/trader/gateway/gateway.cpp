@@ -24,6 +24,7 @@ constexpr size_t max_body_bytes = 128 << 10;
 // With accounts_directory. These threads mostly wait, and a file system commits concurrent syncs together.
 constexpr size_t sync_thread_count = 16;
 constexpr size_t statement_thread_count = 4;
+constexpr Duration follower_timeout = 2s;
 constexpr Duration scan_interval = 500ms;
 // Each account has its own limit, so the client's must not let one account's actions block another's.
 constexpr size_t max_shared_pending_order_count = 20'000'000;
@@ -66,6 +67,12 @@ std::vector<std::string> list_node_urls(const Config& config, const client::Chai
   std::ranges::rotate(urls, urls.begin() + first_index);
   if (config.observer_url) urls.insert(urls.begin(), *config.observer_url);
   return urls;
+}
+
+PriceFollower make_price_follower(const std::vector<std::string>& node_urls, client::ChainVerifier& verifier) {
+  std::deque<api::ApiClient> nodes;
+  for (const std::string& url : node_urls) nodes.emplace_back(url, follower_timeout);
+  return {std::move(nodes), std::bind_front(&client::ChainVerifier::verify_certificate, &verifier)};
 }
 
 void send_result(const ResponderPtr& responder, ApiResult<ReplyBody> result) {
@@ -226,6 +233,7 @@ class Gateway {
     store_validators(config_.data_directory, *client_options_.verifier);
     query_loop_.post([this, urls = list_node_urls(config_, *client_options_.verifier)] {
       market_data_.start_backfill(backfill_loop_, urls);
+      market_data_.set_follower(follower_loop_, make_price_follower(urls, *client_options_.verifier));
     });
     router_.set_ready();
     spdlog::info("the gateway listens on {}", to_string(server_->get_address()));
@@ -245,7 +253,8 @@ class Gateway {
     };
     const auto on_markets = [this, is_first](const MarketsPtr& markets) {
       if (!is_first) return;
-      query_loop_.post([this, markets] { market_data_.on_markets(markets); });
+      query_loop_.post(
+          [this, markets, height = connection_.get_status().height] { market_data_.on_markets(markets, height); });
       if (reference_venue_) reference_venue_->set_markets(markets);
     };
     return {loop_,
@@ -276,6 +285,7 @@ class Gateway {
   net::Loop& loop_ = runtime_.create_loop("account", net::Priority::latency_critical);
   net::Loop& query_loop_ = runtime_.create_loop("query", net::Priority::normal);
   net::Loop& backfill_loop_ = runtime_.create_loop("backfill", net::Priority::background);
+  net::Loop& follower_loop_ = runtime_.create_loop("follower", net::Priority::normal);
   net::Loop& compaction_loop_ = runtime_.create_loop("compaction", net::Priority::background);
   std::vector<TaskRunner*> sync_loops_ =
       create_loops(runtime_, "sync", get_thread_count(sync_thread_count), net::Priority::latency_critical);

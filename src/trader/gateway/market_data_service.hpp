@@ -1,10 +1,12 @@
-// Records the markets that the account's client reads, and publishes the market streams.
+// Records the markets' prices and funding rates, and publishes the market streams.
 #pragma once
 
+#include "gateway/candle_streams.hpp"
 #include "gateway/funding_backfill.hpp"
 #include "gateway/journal.hpp"
 #include "gateway/market_history.hpp"
 #include "gateway/market_topic.hpp"
+#include "gateway/price_follower.hpp"
 #include "gateway/price_history.hpp"
 #include "gateway/stream_hub.hpp"
 #include "gateway/upstream.hpp"
@@ -19,9 +21,14 @@ class MarketDataService {
   [[nodiscard]] Result<> start(const storage::Path& journal_directory);
   // Reads the missing funding rates from the first of `node_urls` that answers. `runner` blocks meanwhile.
   void start_backfill(TaskRunner& runner, const std::vector<std::string>& node_urls);
-  // Call it before start(). Streams then include the part of a candle that the gateway did not sample.
-  void set_observer(Upstream& observer) { observer_ = &observer; }
-  void on_markets(const MarketsPtr& markets);
+  // Call it before start().
+  void set_observer(Upstream& observer) { candle_streams_.set_observer(observer); }
+  // `follower` blocks `runner`. It sends its first request once a request or a stream needs a candle.
+  void set_follower(TaskRunner& runner, PriceFollower follower);
+  // `head_height` is the client's.
+  void on_markets(const MarketsPtr& markets, protocol::Height head_height);
+  // Runs `task` once the history has a block with a time from `time_ms` on, or after a timeout.
+  void wait_for_block(uint64_t time_ms, Task task);
 
   const MarketHistory& get_history() const { return history_; }
   // The history has every funding rate from this time on.
@@ -29,13 +36,15 @@ class MarketDataService {
   const PriceHistory& get_price_history() const { return price_history_; }
 
  private:
-  struct ObserverRead {
-    bool has_ended = false;
-    uint64_t retry_time_ms = 0;
+  struct BlockWaiter {
+    uint64_t time_ms = 0;
+    Task task;
   };
 
-  // Returns false until the observer has been asked for the prices from before `sampling_start_time_ms_`.
-  bool request_earlier_candles(protocol::MarketId market, uint64_t now_ms);
+  void start_following();
+  void read_blocks();
+  void on_blocks(const std::optional<BlocksIndexed>& blocks);
+  void add_record(const MarketHistory::Record& record);
   void continue_backfill(TaskRunner& runner);
   void publish_topic(const std::string& name, const Markets& markets, uint64_t now_ms);
   std::optional<json::object> describe_event(const MarketTopic& topic, const Market& market, uint64_t now_ms) const;
@@ -45,15 +54,18 @@ class MarketDataService {
   StreamHub& streams_;
   Journal journal_;
   MarketHistory history_;
+  CandleStreams candle_streams_{history_, loop_, streams_};
   PriceHistory price_history_;
   MarketsPtr previous_markets_;
   uint64_t previous_time_ms_ = 0;
   uint64_t backfilled_time_ms_ = UINT64_MAX;  // FundingBackfill::get_first_known_time_ms()
   uint64_t sampled_time_ms_ = 0;              // No whole hour since it has passed without a sample.
-  Upstream* observer_ = nullptr;
-  uint64_t sampling_start_time_ms_ = 0;  // The samples since it have no gap.
-  std::map<protocol::MarketId, ObserverRead> observer_reads_;
-  std::map<protocol::MarketId, uint64_t> published_times_ms_;  // Of the last mark that the candle streams have had.
+  protocol::Height head_height_;
+  bool is_following_ = false;
+  std::map<uint64_t, BlockWaiter> block_waiters_;
+  uint64_t next_waiter_id_ = 0;
+  TaskRunner* follower_runner_ = nullptr;
+  std::optional<PriceFollower> follower_;  // Used on `follower_runner_`.
   // Used on the backfill's runner.
   std::optional<FundingBackfill> backfill_;
   std::deque<api::ApiClient> backfill_nodes_;

@@ -1,34 +1,28 @@
-// Each market's mark price candles and settled funding rates, as far as this gateway has seen them. A pure state
-// machine, which its journal of records restores.
+// Each market's candles, from one range of consecutive blocks, and its settled funding rates. A pure state machine,
+// which its journal of records restores.
 #pragma once
 
 #include <deque>
 
-#include "api/candle.hpp"
-#include "gateway/markets.hpp"
+#include "gateway/candle_series.hpp"
 
 namespace tuvalo::gateway {
 
-using api::Candle;
-using api::get_open_time_ms;
-
-// Of the candles from which a ticker of 24 hours is computed.
-inline constexpr uint64_t ticker_interval_ms = 5 * api::minute_ms;
-
+// Releases up to 0.5.0 wrote it as a record, from samples of the mark. The first BlocksIndexed removes those candles.
 struct CandleClosed {
   protocol::MarketId market = 0;
   Candle candle;  // Of one minute, which a later record can extend.
   TUVALO_FIELDS(market, candle)
 };
 
-struct ObservedCandles {
-  uint64_t interval_ms = 0;
-  uint64_t indexed_time_ms = 0;
-  bool has_first_block = false;
-  std::vector<Candle> candles{};
-
-  // An observed candle has its whole interval up to `indexed_time_ms`, and a sampled one has the newest prices.
-  std::vector<Candle> merge_samples(const std::vector<Candle>& sampled) const;
+// The prices of consecutive blocks. If they do not follow the history's last block, they replace all its candles.
+struct BlocksIndexed {
+  protocol::Height first_height;
+  protocol::Height last_height;
+  uint64_t first_time_ms = 0;
+  uint64_t last_time_ms = 0;
+  std::vector<CandleClosed> minutes{};
+  TUVALO_FIELDS(first_height, last_height, first_time_ms, last_time_ms, minutes)
 };
 
 struct FundingRate {
@@ -44,20 +38,21 @@ struct FundingRate {
 
 class MarketHistory {
  public:
-  using Record = std::variant<CandleClosed, FundingRate>;
+  using Record = std::variant<CandleClosed, FundingRate, BlocksIndexed>;
   using FundingRates = std::map<std::pair<uint64_t, protocol::MarketId>, FundingRate>;
 
   static constexpr size_t max_minute_count = size_t{3} * 24 * 60;
   static constexpr size_t max_hour_count = size_t{60} * 24;
 
-  // Returns the records that make the change durable.
-  std::vector<Record> add_sample(const Market& market, uint64_t now_ms);
+  // The rate that `market` has settled in this hour, unless the history has it.
+  std::optional<FundingRate> find_new_funding_rate(const Market& market, uint64_t now_ms) const;
   void apply(const Record& record);
-  // `observed` has minutes or hours. The change is not durable.
-  void add_observed_candles(protocol::MarketId market, const ObservedCandles& observed);
 
-  // Those that open from `start_time_ms` on, ascending. An interval without a sample has no candle.
-  std::vector<Candle> list_candles(protocol::MarketId market, uint64_t interval_ms, uint64_t start_time_ms = 0) const;
+  // Of the last block in the candles, or zero.
+  protocol::Height get_last_height() const { return range_.last_height; }
+  uint64_t get_last_time_ms() const { return range_.last_time_ms; }
+  // Has the candles that open from `start_time_ms` on.
+  CandleSeries get_series(protocol::MarketId market, uint64_t interval_ms, uint64_t start_time_ms = 0) const;
   // By time and market.
   const FundingRates& get_funding_rates() const { return funding_rates_; }
 
@@ -71,8 +66,20 @@ class MarketHistory {
     TUVALO_FIELDS(minutes, hours)
   };
 
+  struct BlockRange {
+    uint64_t first_time_ms = UINT64_MAX;  // As in CandleSeries.
+    uint64_t last_time_ms = 0;
+    protocol::Height last_height{};
+    TUVALO_FIELDS(first_time_ms, last_time_ms, last_height)
+  };
+
+  void apply_record(const CandleClosed& record);
+  void apply_record(const FundingRate& rate);
+  void apply_record(const BlocksIndexed& record);
+
   std::map<protocol::MarketId, Series> series_;
   FundingRates funding_rates_;
+  BlockRange range_;
 };
 
 }  // namespace tuvalo::gateway

@@ -1,7 +1,7 @@
 // The names of Binance's market streams that the gateway serves.
 #pragma once
 
-#include "gateway/api_error.hpp"
+#include "gateway/parameters.hpp"
 
 namespace tuvalo::gateway {
 
@@ -15,6 +15,8 @@ struct MarketTopic {
   std::string interval{};  // Of a candle.
   size_t level_count = 0;  // Of a depth's events. Zero for the changes of all levels.
 
+  bool includes_symbol(std::string_view name) const { return symbol.empty() || is_equal_ignoring_case(symbol, name); }
+  bool needs_candles() const { return kind == Kind::mark_candle || kind == Kind::candle || kind == Kind::ticker; }
   bool needs_book() const { return kind >= Kind::depth; }
 };
 

@@ -1,3 +1,5 @@
+#include <numeric>
+
 #include "exchange/limits.hpp"
 #include "gateway/view_format.hpp"
 
@@ -205,11 +207,9 @@ json::object describe_candle_event(const Candle& candle, std::string_view interv
 }
 
 // Binance gives the same zeros and ids for a market without a trade.
-json::object describe_day_ticker(const std::vector<Candle>& candles, const Market& market) {
-  const Price price = market.status.oracle_price;
-  const uint64_t time_ms = market.status.oracle_time_ms;
-  Candle day{time_ms, price, price, price, price};
-  for (auto candle = candles.rbegin(); candle != candles.rend(); ++candle) day = join_candles(*candle, day);
+json::object describe_day_ticker(const std::vector<Candle>& candles, uint64_t time_ms, const Market& market) {
+  const Candle day = std::accumulate(candles.begin() + 1, candles.end(), candles.front(), api::join_candles);
+  const Price price = day.close;
   const double change_percent =
       100.0 * static_cast<double>((price - day.open).value) / static_cast<double>(day.open.value);
   return {{"symbol", market.parameters.name},
@@ -230,7 +230,8 @@ json::object describe_day_ticker(const std::vector<Candle>& candles, const Marke
           {"count", 0}};
 }
 
-json::object describe_ticker_event(const std::vector<Candle>& candles, const Market& market, uint64_t now_ms) {
+json::object describe_ticker_event(const std::vector<Candle>& candles, uint64_t time_ms, const Market& market,
+                                   uint64_t now_ms) {
   constexpr std::pair<const char*, const char*> names[] = {{"s", "symbol"},
                                                            {"p", "priceChange"},
                                                            {"P", "priceChangePercent"},
@@ -247,7 +248,7 @@ json::object describe_ticker_event(const std::vector<Candle>& candles, const Mar
                                                            {"F", "firstId"},
                                                            {"L", "lastId"},
                                                            {"n", "count"}};
-  const json::object ticker = describe_day_ticker(candles, market);
+  const json::object ticker = describe_day_ticker(candles, time_ms, market);
   json::object event{{"e", "24hrTicker"}, {"E", now_ms}};
   for (const auto& [short_name, name] : names) event[short_name] = ticker.at(name);
   return event;

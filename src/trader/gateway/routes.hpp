@@ -21,8 +21,8 @@ struct Upstreams {
 // What a request without an API key may use.
 struct PublicServices {
   const ChainConnection& chain;
-  TaskRunner& query_runner;              // Formats long replies.
-  const MarketDataService& market_data;  // Use it on `query_runner` only.
+  TaskRunner& query_runner;        // Formats long replies.
+  MarketDataService& market_data;  // Use it on `query_runner` only.
   Upstreams upstreams;
 };
 

@@ -22,7 +22,7 @@ struct SharedServices {
   const Platform& platform;
   ChainConnection& connection;  // For the markets.
   StreamHub& streams;
-  const MarketDataService& market_data;
+  MarketDataService& market_data;
   TaskRunner& query_runner;
   TaskRunner& stream_runner;
   TaskRunner& compaction_runner;

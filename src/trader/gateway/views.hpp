@@ -59,9 +59,10 @@ json::object describe_mark_price_event(const Market& market, uint64_t now_ms);
 json::object describe_contract_event(const Market& market, uint64_t now_ms);
 json::object describe_candle_event(const Candle& candle, std::string_view interval, bool is_closed,
                                    const Market& market, uint64_t now_ms);
-// `candles` are those of the last 24 hours that are known.
-json::object describe_day_ticker(const std::vector<Candle>& candles, const Market& market);
-json::object describe_ticker_event(const std::vector<Candle>& candles, const Market& market, uint64_t now_ms);
+// `candles` are those of the last 24 hours, up to the block time `time_ms`, and must not be empty.
+json::object describe_day_ticker(const std::vector<Candle>& candles, uint64_t time_ms, const Market& market);
+json::object describe_ticker_event(const std::vector<Candle>& candles, uint64_t time_ms, const Market& market,
+                                   uint64_t now_ms);
 json::object describe_leverage_brackets(const Market& market);
 
 protocol::Price get_max_price(const Market& market);
