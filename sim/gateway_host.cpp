@@ -14,6 +14,22 @@ void visit_updates(
   }
 }
 
+namespace {
+
+struct DelayingRunner final : TaskRunner {
+  DelayingRunner(TaskRunner& target_runner, const Duration& added_delay) : target(target_runner), delay(added_delay) {}
+
+  void post(Task task) override {
+    delay == Duration::zero() ? target.post(std::move(task)) : post_after({}, std::move(task));
+  }
+  void post_after(Duration task_delay, Task task) override { target.post_after(task_delay + delay, std::move(task)); }
+
+  TaskRunner& target;
+  const Duration& delay;
+};
+
+}  // namespace
+
 // One life of the process.
 struct GatewayHost::Run {
   explicit Run(GatewayHost& gateway_host) : host(gateway_host) {}
@@ -45,6 +61,7 @@ struct GatewayHost::Run {
   // These two names give a loop the latency of the disk.
   net::Loop& sync_loop = process.create_loop("log", net::Priority::normal);
   net::Loop& compaction_loop = process.create_loop("archive", net::Priority::normal);
+  DelayingRunner archive_runner{compaction_loop, host.archive_delay};
   Platform platform = make_platform();
   StreamHub streams{1};
   MarketDataService market_data{{*host.disk.files, sync_loop, compaction_loop}, query_loop, process, streams};
@@ -53,8 +70,8 @@ struct GatewayHost::Run {
                              {.verifier = client::ChainVerifier::create(host.cluster_.genesis).value(),
                               .promise_path = client::PromisePath::direct,
                               .keeps_hashed_ids = true}};
-  SharedServices shared{loop,       platform,   connection,      streams,      market_data,
-                        query_loop, query_loop, compaction_loop, {&sync_loop}, {&query_loop}};
+  SharedServices shared{loop,       platform,   connection,        streams,      market_data,
+                        query_loop, query_loop, {&archive_runner}, {&sync_loop}, {&query_loop}};
   AccountRegistry registry;
   Router router{shared, registry, SIZE_MAX};
   ServedAccount account{shared,

@@ -42,6 +42,7 @@ class GatewayHost {
 
   GatewayDisk disk;  // Replace it only while the gateway is stopped.
   MachineConditions conditions;
+  Duration archive_delay{};  // Before each write of the archive and each compaction.
   bool is_observer_reachable = true;
   size_t gap_request_count = 0;  // Of the requests that arrived while the gateway lacked the updates of an outage.
 

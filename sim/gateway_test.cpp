@@ -1,5 +1,6 @@
 // The gateway under the faults of its host, checked against the record of the chain. --gtest_random_seed with
 // --gtest_shuffle runs other seeds.
+#include "exchange/decimal.hpp"
 #include "sim/cluster_testing.hpp"
 #include "sim/gateway_bot.hpp"
 
@@ -113,6 +114,39 @@ TEST_P(GatewaySimulation, GivesNoWrongAnswerAfterGapsInTheUpdates) {
 INSTANTIATE_TEST_SUITE_P(Seeds, GatewaySimulation, testing::Range<uint64_t>(0, 6));
 
 class GatewayScenario : public GatewaySimulation {};
+
+TEST_P(GatewayScenario, RowsInMemoryStayBoundedWhileTheArchiveLags) {
+  row_limits.shared_count = 64;
+  start_gateway();
+  host->archive_delay = 20s;
+  size_t accepted_count = 0;
+  size_t overloaded_count = 0;
+  const protocol::MarketParameters& market = cluster->genesis.markets.front();
+  const net::HttpFields fields{{"symbol", market.name},
+                               {"type", "LIMIT"},
+                               {"side", "BUY"},
+                               {"timeInForce", "IOC"},
+                               {"price", exchange::format_price(oracle_price - 3, market)},
+                               {"quantity", exchange::format_size(protocol::Size(1), market)}};
+  const auto send_order = [&] {
+    host->send_request("POST /fapi/v1/order", fields, [&](const GatewayResult& result) {
+      if (result) ++accepted_count;
+      if (!result && result.error().code == gateway::ErrorCode::overloaded) ++overloaded_count;
+    });
+    run_for(25ms);
+  };
+  for (int count = 0; count < 400; ++count) send_order();
+  // The orders of a second can be without an outcome when the refusals start.
+  EXPECT_LE(host->get_store().get_orders().size(), row_limits.get_overload_count() + 40);
+  EXPECT_GT(accepted_count, row_limits.get_overload_count());
+  EXPECT_EQ(accepted_count + overloaded_count, 400);
+
+  host->archive_delay = {};
+  ASSERT_TRUE(wait_until([&] { return host->get_store().get_longest_list_size() < row_limits.shared_count; }));
+  const size_t earlier_count = accepted_count;
+  send_order();
+  EXPECT_TRUE(wait_until([&] { return accepted_count > earlier_count; }));
+}
 
 // The order is in the network while a gateway without its record starts and synchronizes. With a delay of 500 ms it
 // no longer executes.

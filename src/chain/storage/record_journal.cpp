@@ -168,7 +168,7 @@ StorageResult<> RecordJournal::flush() {
   TUVALO_TRY(reopen_file());
   TUVALO_TRY(file_->write(offset_, buffer_));
   offset_ += buffer_.size();
-  buffer_.clear();
+  buffer_ = Bytes();  // A process can have thousands of journals, so none keeps the capacity of its largest write.
   return {};
 }
 

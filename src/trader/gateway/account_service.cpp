@@ -80,6 +80,7 @@ void AccountService::close(Task on_closed) {
   if (is_open_) {
     send_actions();
     connection_->detach(account_);
+    report_row_count(0);
   }
   has_failed_ = true;
   refusal_ = ApiError{ErrorCode::not_authorized, "The account was removed from the gateway."};
@@ -279,6 +280,11 @@ ApiResult<> AccountService::check_submission(const protocol::TradingAction& acti
   if (store_.get_actions().get_action_count() >= max_unresolved_action_count) {
     return make_api_error(ErrorCode::overloaded, "{} actions await their outcome. Nothing was sent.",
                           max_unresolved_action_count);
+  }
+  if (is_archiving_ && !protocol::lowers_risk(action) &&
+      connection_->get_row_count() > environment_.platform.row_limits.get_overload_count()) {
+    return make_api_error(ErrorCode::overloaded, "The gateway's disk lags, with {} rows in memory. Nothing was sent.",
+                          connection_->get_row_count());
   }
   return {};
 }

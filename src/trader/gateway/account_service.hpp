@@ -71,7 +71,8 @@ class AccountService final : private AccountListener {
         settings_(settings),
         request_timeout_(settings.request_timeout),
         journal_({environment_.platform.file_system, environment_.sync_runner, environment_.compaction_runner,
-                  environment_.platform.random},
+                  environment_.platform.random,
+                  settings.is_hosted ? hosted_max_journal_file_bytes : default_max_journal_file_bytes},
                  environment_.loop, [this](const Error& error) {
                    // open() runs on another thread.
                    is_open_ ? fail(error) : environment_.loop.post([this, error] { fail(error); });
@@ -200,6 +201,7 @@ class AccountService final : private AccountListener {
   Order* keep_loaded_order(std::optional<Order> order);
   ApiResult<ArchivedId> find_archived_id(protocol::ClientOrderId id);
   void find_unlisted_orders_in_archive();
+  void report_row_count(size_t row_count);
   void start_archival();
   void finish_archival(std::shared_ptr<RowArchive> archive, const RowBatch& batch);
   void load_account();
@@ -260,6 +262,7 @@ class AccountService final : private AccountListener {
   std::shared_ptr<RowArchive> archive_;
   std::list<Order> loaded_orders_;  // The last that were read from the archive.
   Instant next_archival_time_;
+  size_t reported_row_count_ = 0;  // This account's part of ChainConnection::get_row_count().
   PendingSettings pending_settings_;
   RequestQueue requests_;
 

@@ -118,9 +118,14 @@ void AccountService::find_unlisted_orders_in_archive() {
   if (found_ids) apply(ArchivedOrdersFound{*found_ids});
 }
 
+void AccountService::report_row_count(size_t row_count) {
+  connection_->replace_row_count(std::exchange(reported_row_count_, row_count), row_count);
+}
+
 // The rows leave the store only once the archive has them durably.
 void AccountService::start_archival() {
-  if (connection_ == nullptr) return;
+  if (connection_ == nullptr || is_closed_) return;
+  report_row_count(store_.get_longest_list_size());
   const RowLimits limits = environment_.platform.row_limits.divide_memory(connection_->get_account_count());
   const Instant now = get_now();
   if (store_.get_longest_list_size() < limits.retained_count + limits.min_batch_count) return;

@@ -8,6 +8,9 @@ namespace {
 
 using namespace protocol;
 
+// The smallest table. One that a burst has grown is freed once it is empty.
+constexpr size_t max_idle_bucket_count = 29;
+
 // A PendingAction in a checkpoint before format 5.
 struct SingleAction {
   uint64_t sequence = 0;
@@ -60,6 +63,7 @@ std::optional<PendingAction> ActionLog::remove_action(const OrderId& id) {
   if (found == actions_.end()) return std::nullopt;
   const PendingAction pending = found->second;
   actions_.erase(found);
+  if (actions_.empty() && actions_.bucket_count() > max_idle_bucket_count) actions_.rehash(0);
   const auto bundle = pending.bundle_id ? bundles_.find(*pending.bundle_id) : bundles_.end();
   if (bundle != bundles_.end() && --bundle->second.pending_count == 0) bundles_.erase(bundle);
   return pending;

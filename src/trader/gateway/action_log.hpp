@@ -46,6 +46,7 @@ class ActionLog {
   std::optional<client::SignedAction> find_signed_action(const PendingAction& pending) const;
   size_t get_unsigned_count() const { return unsigned_actions_.size(); }
   size_t get_action_count() const { return actions_.size() + unsigned_actions_.size(); }
+  size_t get_bucket_count() const { return actions_.bucket_count(); }
   uint64_t get_last_sequence() const { return last_sequence_; }
   bool has_action_up_to(uint64_t sequence) const;
 

@@ -50,6 +50,9 @@ class ChainConnection final : private client::Listener {
   void attach(const protocol::AccountId& account, AccountListener& listener);
   void detach(const protocol::AccountId& account) { listeners_.at(account) = nullptr; }
   size_t get_account_count() const { return listeners_.size(); }
+  // The sum over the accounts of OrderStore::get_longest_list_size().
+  size_t get_row_count() const { return row_count_; }
+  void replace_row_count(size_t old_count, size_t new_count) { row_count_ = row_count_ - old_count + new_count; }
 
   // The rest needs on_ready or AccountListener::add_to_client().
   client::Client& get_client() const { return *client_; }
@@ -120,6 +123,7 @@ class ChainConnection final : private client::Listener {
   Instant tick_time_;
   Instant read_end_time_;  // At the maximum rate, the reads so far would last until then.
   Instant error_log_time_;
+  size_t row_count_ = 0;
 };
 
 }  // namespace tuvalo::gateway

@@ -16,6 +16,9 @@ constexpr double filter_bits_per_key = 10;
 constexpr size_t small_write_buffer_bytes = 256 << 10;
 constexpr size_t small_file_buffer_bytes = 4 << 10;
 constexpr int small_open_file_count = 32;
+// All small databases share these threads, which mostly wait for syncs.
+constexpr int small_flush_thread_count = 8;
+constexpr int small_compaction_thread_count = 4;
 
 // Nearly every lookup is for a new client order id, which the filters answer without a read of the disk.
 rocksdb::Options make_options(bool is_small) {
@@ -29,6 +32,8 @@ rocksdb::Options make_options(bool is_small) {
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
   if (is_small) {
     options.env = &get_transient_file_environment();
+    options.env->IncBackgroundThreadsIfNeeded(small_flush_thread_count, rocksdb::Env::HIGH);
+    options.env->IncBackgroundThreadsIfNeeded(small_compaction_thread_count, rocksdb::Env::LOW);
     options.compaction_style = rocksdb::kCompactionStyleUniversal;  // Each write makes a small file.
     options.writable_file_max_buffer_size = small_file_buffer_bytes;
     options.table_cache_numshardbits = 0;
@@ -62,13 +67,11 @@ class RocksDatabase final : public Database {
     for (const auto& [key, value] : changes)
       TUVALO_TRY(check_status(value ? batch.Put(key, *value) : batch.Delete(key)));
     rocksdb::WriteOptions options;
-    options.sync = true;
+    // A flush is durable, and waiting for it keeps the write buffers of other databases from accumulating.
+    options.sync = !is_small_;
+    options.disableWAL = is_small_;
     rocksdb::Status status = database_->Write(options, &batch);
-    if (status.ok() && is_small_) {
-      rocksdb::FlushOptions flush_options;
-      flush_options.wait = false;
-      status = database_->Flush(flush_options);
-    }
+    if (status.ok() && is_small_) status = database_->Flush({});
     has_failed_write_ = !status.ok();
     return check_status(status);
   }

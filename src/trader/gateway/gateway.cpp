@@ -23,6 +23,7 @@ constexpr size_t max_connection_count = 16'384;
 constexpr size_t max_body_bytes = 128 << 10;
 // With accounts_directory. These threads mostly wait, and a file system commits concurrent syncs together.
 constexpr size_t sync_thread_count = 16;
+constexpr size_t compaction_thread_count = 8;
 constexpr size_t statement_thread_count = 4;
 constexpr Duration follower_timeout = 2s;
 constexpr Duration scan_interval = 500ms;
@@ -286,12 +287,14 @@ class Gateway {
   net::Loop& query_loop_ = runtime_.create_loop("query", net::Priority::normal);
   net::Loop& backfill_loop_ = runtime_.create_loop("backfill", net::Priority::background);
   net::Loop& follower_loop_ = runtime_.create_loop("follower", net::Priority::normal);
-  net::Loop& compaction_loop_ = runtime_.create_loop("compaction", net::Priority::background);
+  // Rows stay in memory until these loops have archived them, so they must not starve.
+  std::vector<TaskRunner*> compaction_loops_ =
+      create_loops(runtime_, "compaction", get_thread_count(compaction_thread_count), net::Priority::normal);
   std::vector<TaskRunner*> sync_loops_ =
       create_loops(runtime_, "sync", get_thread_count(sync_thread_count), net::Priority::latency_critical);
   // A quarter of the connections is left for HTTP requests.
   StreamHub streams_{get_connection_limit() / 4 * 3, config_.reference_url.has_value()};
-  MarketDataService market_data_{{storage::get_posix_file_system(), *sync_loops_.front(), compaction_loop_},
+  MarketDataService market_data_{{storage::get_posix_file_system(), *sync_loops_.front(), *compaction_loops_.front()},
                                  query_loop_,
                                  runtime_.get_clock(),
                                  streams_};
@@ -306,7 +309,7 @@ class Gateway {
       market_data_,
       query_loop_,
       runtime_.create_loop("stream", net::Priority::normal),
-      compaction_loop_,
+      compaction_loops_,
       sync_loops_,
       create_loops(runtime_, "statement", get_thread_count(statement_thread_count), net::Priority::normal),
       create_upstreams()};

@@ -7,7 +7,6 @@
 namespace tuvalo::gateway {
 namespace {
 
-constexpr uint64_t max_file_bytes = 64 << 20;
 constexpr uint8_t encryption_marker = 0xff;
 constexpr std::string_view records_context = "gateway/journal-records-1";
 constexpr std::string_view checkpoint_context = "gateway/journal-checkpoint-1";
@@ -88,7 +87,7 @@ void Journal::append_record(ByteView record) {
 storage::StorageResult<> Journal::write_records() {
   if (!unencrypted_records_.empty())
     files_->append(encrypt_bytes(*key_, records_context, unencrypted_records_, environment_.random));
-  unencrypted_records_.clear();
+  unencrypted_records_ = Bytes();
   return files_->flush();
 }
 
@@ -114,7 +113,7 @@ void Journal::start_sync(Task on_synced) {
     if (is_closed_) return;
     write_sync_marker();
     // A compaction starts with a sync on this thread, which is shortest now.
-    if (files_->get_flushed_byte_count() > max_file_bytes) compact();
+    if (files_->get_flushed_byte_count() > environment_.max_file_bytes) compact();
     on_synced();
   });
 }

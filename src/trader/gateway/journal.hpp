@@ -30,11 +30,16 @@ storage::JournalReader make_decrypting_reader(const storage::JournalReader& read
 
 Error make_damaged_journal_error(std::string_view cause, const storage::Path& directory);
 
+inline constexpr uint64_t default_max_journal_file_bytes = 64 << 20;
+// With many accounts, whose journals are read several at a time.
+inline constexpr uint64_t hosted_max_journal_file_bytes = 4 << 20;
+
 struct JournalEnvironment {
   storage::FileSystem& file_system;
   TaskRunner& sync_runner;
   TaskRunner& compaction_runner;  // A compaction takes seconds, so it must not share a thread with the syncs.
   crypto::RandomSource& random = crypto::get_system_random();
+  uint64_t max_file_bytes = default_max_journal_file_bytes;  // A compaction or a start reads a whole file into memory.
 };
 
 // What a journal does about damaged records and missing files.

@@ -407,6 +407,10 @@ class OrderStore {
 
   // Of the lists that select_final_rows() can shorten.
   size_t get_longest_list_size() const;
+  // Of the hash tables of orders and actions together.
+  size_t get_bucket_count() const {
+    return ids_by_name_.bucket_count() + ids_by_chain_id_.bucket_count() + actions_.get_bucket_count();
+  }
   // Copies the oldest rows that no later update or statement can change.
   RowBatch select_final_rows(const ArchivalQuery& query) const;
   // The record that removes `batch`. Empty if one of its rows has changed since select_final_rows().

@@ -11,6 +11,7 @@ using namespace protocol;
 
 // An update that ends an order can arrive after the snapshot that lacks it, and then gives that order its status.
 constexpr uint64_t unknown_order_delay_ms = 10'000;
+constexpr size_t max_buckets_per_order = 4;
 
 bool is_final(const Order& order, const ArchivalQuery& query) {
   if (order.status == OrderStatus::unknown && order.update_time_ms + unknown_order_delay_ms > query.time_ms)
@@ -71,6 +72,11 @@ std::optional<RowsArchived> OrderStore::make_archival_record(const RowBatch& bat
 void OrderStore::apply_record(const RowsArchived& record) {
   for (const LocalOrderId id : record.order_ids) erase_order(id);
   std::erase_if(ended_ids_, [&](LocalOrderId id) { return std::ranges::binary_search(record.order_ids, id); });
+  // A table keeps the size of the largest burst otherwise.
+  if (ids_by_name_.bucket_count() > max_buckets_per_order * orders_.size()) {
+    ids_by_name_.rehash(0);
+    ids_by_chain_id_.rehash(0);
+  }
   for (HistoryGap& gap : history_gaps_) gap.next_trade_id = find_next_trade_id(gap);
   erase_oldest_rows(trades_, record.trade_count);
   erase_oldest_rows(incomes_, record.income_count);

@@ -305,6 +305,16 @@ TEST_F(OrderStoreTest, ArchivesOnlyTheOldestEndedOrders) {
   EXPECT_THAT(store.get_orders(), SizeIs(4));
 }
 
+TEST_F(OrderStoreTest, ABurstLeavesNoLargeTables) {
+  constexpr ClientOrderId order_count = 5'000;
+  for (ClientOrderId id = 1; id <= order_count; ++id) send(id);
+  for (ClientOrderId id = 1; id <= order_count; ++id)
+    save({OrderAcceptedEvent{make_terms(id)}, make_fill(id, 1000, 10, 0)}, {{make_action_id(id)}});
+  store.apply(store.make_archival_record(store.select_final_rows({20, SIZE_MAX, height, UINT64_MAX})).value());
+  EXPECT_EQ(store.get_orders().size(), 20);
+  EXPECT_LT(store.get_bucket_count(), 100);
+}
+
 TEST_F(OrderStoreTest, KeepsABatchWhoseOrderChangedWhileItWasWritten) {
   save({OrderAcceptedEvent{make_terms(7)}, make_fill(7, 1000, 10, 0)});
   const RowBatch batch = store.select_final_rows({.max_count = 10, .height = height});

@@ -21,6 +21,9 @@ struct RowLimits {
   uint64_t max_archived_count = 10'000'000;  // Past it, the archive removes its oldest pages.
   size_t shared_count = 400'000;             // In the memory of all accounts together.
 
+  // Past it, the archives lag too far behind, and the accounts that wait for theirs take no action that adds risk.
+  size_t get_overload_count() const { return shared_count + shared_count / 4; }
+
   // The limits of each of `account_count` accounts.
   RowLimits divide_memory(size_t account_count) const {
     constexpr size_t min_share = 64;

@@ -10,11 +10,13 @@ namespace {
 
 using protocol::ClientOrderId;
 
-// The three kinds of keys differ in size: 8 bytes for a batch, 9 for a page and 12 for an id.
+// The kinds of keys differ in size: 8 bytes for a batch, 9 for a page, 10 for a higher node and 12 for an id.
 constexpr size_t id_key_size = 12;
 
 std::string encode_text(const auto&... values) { return std::string(to_text(encode(values...))); }
-std::string make_batch_key(uint64_t batch_index) { return encode_text(batch_index); }
+std::string make_node_key(uint8_t level, uint64_t batch_index) {
+  return level == 1 ? encode_text(batch_index) : encode_text(uint16_t{level}, batch_index);
+}
 // Consecutive pages have adjacent keys, so compactions move them without rewriting them.
 std::string make_page_key(uint64_t number) { return encode_text(uint8_t{0}, __builtin_bswap64(number)); }
 
@@ -43,6 +45,16 @@ std::set<ClientOrderId> list_chain_ids(const Order& order) {
 
 }  // namespace
 
+RowArchive::RowArchive(const Platform& platform, storage::Path directory, const crypto::SecretKey& key)
+    : platform_(platform),
+      directory_(std::move(directory)),
+      key_(key),
+      index_(
+          [this](uint8_t level, uint64_t batch_index) {
+            return read_node(level, batch_index).map([](StoredNode node) { return std::move(node.children); });
+          },
+          platform.row_limits.max_archived_count) {}
+
 Result<std::shared_ptr<RowArchive>> RowArchive::open(const Platform& platform, const storage::Path& directory,
                                                      const crypto::SecretKey& key, ArchiveExtent extent) {
   const uint64_t batch_count = extent.batch_count;
@@ -51,40 +63,32 @@ Result<std::shared_ptr<RowArchive>> RowArchive::open(const Platform& platform, c
   archive->database_ = TUVALO_TRY(platform.open_database(directory, batch_count == 0));
   // With a truncated manifest or log, RocksDB opens without some of its writes.
   for (uint64_t index = 0; index < batch_count; ++index) {
-    const std::string batch_key = make_batch_key(index);
-    const std::optional<std::string> value = TUVALO_TRY(archive->database_->read_value(batch_key));
-    if (!value) return make_error("{} is damaged: it lacks batch {} of {}", directory.string(), index + 1, batch_count);
-    if (value->empty()) continue;  // Release 0.5.0 stored only ids.
-    using BatchFields = std::pair<uint64_t, std::vector<PageSummary>>;
-    const Bytes bytes = TUVALO_TRY(archive->open_value(batch_key, *value));
-    const auto [batch_id, summaries] = TUVALO_TRY(decode<BatchFields>(bytes));
-    batch_id_sum += batch_id;
-    archive->add_summaries(index, summaries);
+    const StoredNode batch = TUVALO_TRY(archive->read_node(1, index).map_error([&](const Error& error) {
+      return Error{fmt::format("{}; the journal counts {} batches", error.message, batch_count)};
+    }));
+    batch_id_sum += batch.batch_id;
+    TUVALO_TRY(archive->index_.add_batch(index, batch.children));
   }
   if (batch_id_sum != extent.batch_id_sum)
     return make_error("{} is from another copy of the journal: it has other batches", directory.string());
   return archive;
 }
 
-std::vector<uint64_t> RowArchive::add_summaries(uint64_t batch_index, const std::vector<PageSummary>& summaries) {
-  const std::lock_guard lock(mutex_);
-  std::vector<uint64_t> removed_numbers;
-  for (auto& [kind, list] : lists_) {
-    for (; !list.pages.empty() && list.pages.back().get_batch_index() >= batch_index; list.pages.pop_back())
-      list.row_count -= list.pages.back().row_count;
-    for (; list.row_count > platform_.row_limits.max_archived_count; list.pages.pop_front()) {
-      const PageSummary& page = list.pages.front();
-      list.row_count -= page.row_count;
-      list.removed_rows.emplace(list.removed_rows.value_or(page.range)).merge(page.range);
-      list.removal_batch_index = batch_index;
-      removed_numbers.push_back(page.number);
-    }
+Result<RowArchive::StoredNode> RowArchive::read_node(uint8_t level, uint64_t batch_index) const {
+  const std::string key = make_node_key(level, batch_index);
+  const std::optional<std::string> value = TUVALO_TRY(database_->read_value(key));
+  if (!value) {
+    return make_error("{} is damaged: it lacks {} {}", directory_.string(),
+                      level == 1 ? "batch" : "an index node of batch", batch_index + 1);
   }
-  for (const PageSummary& page : summaries) {
-    lists_[page.list].pages.push_back(page);
-    lists_[page.list].row_count += page.row_count;
-  }
-  return removed_numbers;
+  if (value->empty()) return StoredNode{};  // Release 0.5.0 stored only ids.
+  return decode<StoredNode>(TUVALO_TRY(open_value(key, *value)));
+}
+
+void RowArchive::add_node(uint8_t level, uint64_t batch_index, const StoredNode& node,
+                          Database::Changes& changes) const {
+  const std::string key = make_node_key(level, batch_index);
+  changes.emplace_back(key, seal_value(key, encode(node)));
 }
 
 template <class Row>
@@ -126,11 +130,18 @@ Result<> RowArchive::add_batch(uint64_t batch_index, const RowBatch& batch) {
   add_pages(batch_index, batch.orders, summaries, changes);
   add_pages(batch_index, batch.trades, summaries, changes);
   add_pages(batch_index, batch.incomes, summaries, changes);
-  const std::string batch_key = make_batch_key(batch_index);
-  changes.emplace_back(batch_key, seal_value(batch_key, encode(batch.id, summaries)));
-  for (const uint64_t number : add_summaries(batch_index, summaries))
+  add_node(1, batch_index, {batch.id, summaries}, changes);
+  // Only this thread changes `index_`. Readers must not see a node before it is written.
+  PageIndex index = index_;
+  const PageIndex::Changes index_changes = TUVALO_TRY(index.add_batch(batch_index, summaries));
+  for (const PageIndex::Node& node : index_changes.added_nodes)
+    add_node(node.level, node.batch_index, {0, node.children}, changes);
+  for (const uint64_t number : index_changes.removed_page_numbers)
     changes.emplace_back(make_page_key(number), std::nullopt);
-  return database_->write_changes(changes);
+  TUVALO_TRY(database_->write_changes(changes));
+  const std::lock_guard lock(mutex_);
+  index_ = std::move(index);
+  return {};
 }
 
 template <class Row>
@@ -155,11 +166,10 @@ Result<std::optional<std::vector<Row>>> RowArchive::read_page(uint64_t number, A
 Result<std::vector<Order>> RowArchive::read_order_page(std::string_view location, ArchiveExtent extent) const {
   if (location.empty()) return std::vector<Order>();
   const uint64_t number = TUVALO_TRY(decode<uint64_t>(to_bytes(location)));
-  std::shared_lock lock(mutex_);
-  const bool is_order_page =
-      std::ranges::binary_search(lists_.at(RowKind::order).pages, number, {}, &PageSummary::number);
-  lock.unlock();
-  if (!is_order_page || number / max_batch_page_count >= extent.batch_count) return std::vector<Order>();
+  if (number / max_batch_page_count >= extent.batch_count) return std::vector<Order>();
+  const std::vector<PageSummary> pages = TUVALO_TRY(read_node(1, number / max_batch_page_count)).children;
+  const auto page = std::ranges::find(pages, number, &PageSummary::number);
+  if (page == pages.end() || page->list != RowKind::order) return std::vector<Order>();
   return TUVALO_TRY(read_page<Order>(number, extent)).value_or(std::vector<Order>());
 }
 
@@ -201,7 +211,7 @@ Result<std::vector<ClientOrderId>> RowArchive::select_accepted_ids(const std::se
 
 std::optional<MissingRows> RowArchive::find_removed_orders() const {
   const std::shared_lock lock(mutex_);
-  return lists_.at(RowKind::order).removed_rows;
+  return index_.get_list(RowKind::order).removed_rows;
 }
 
 Result<std::optional<Order>> RowArchive::find_order(LocalOrderId id, ArchiveExtent extent) const {
@@ -222,25 +232,32 @@ Result<RowSelection<Row>> RowArchive::merge_rows(const RowQuery<Row>& query, Arc
            (!query.kind || (summary.kind_mask & get_kind_bit(*query.kind)) != 0) &&
            (!query.order_id || (summary.min_order_id <= *query.order_id && *query.order_id <= summary.max_order_id));
   };
+  std::shared_lock lock(mutex_);
+  const PageIndex::List list = index_.get_list(list_of<Row>);
+  lock.unlock();
   std::optional<MissingRows> removed_rows;
-  std::vector<PageSummary> summaries;
-  {
-    const std::shared_lock lock(mutex_);
-    const PageList& list = lists_.at(list_of<Row>);
-    if (list.removal_batch_index >= extent.acknowledged_batch_count) removed_rows = list.removed_rows;
-    std::ranges::copy_if(list.pages, std::back_inserter(summaries), may_match);
-  }
+  if (list.removal_batch_index >= extent.acknowledged_batch_count) removed_rows = list.removed_rows;
   // A rank is the distance from the page's start. The ranges of pages overlap, since orders end in any order.
   const auto get_rank = [&](uint64_t id) { return page.has_start ? id : UINT64_MAX - id; };
-  const auto get_min_rank = [&](const PageSummary& summary) {
-    return get_rank(page.has_start ? summary.range.previous_id + 1 : summary.range.max_id);
+  std::multimap<uint64_t, IndexEntry> entries_by_min_rank;
+  const auto add_entry = [&](const IndexEntry& entry) {
+    const MissingRows& range = entry.summary.range;
+    if (entry.summary.list == list_of<Row> && entry.get_end_number() > list.first_number && may_match(entry.summary))
+      entries_by_min_rank.emplace(get_rank(page.has_start ? range.previous_id + 1 : range.max_id), entry);
   };
-  std::ranges::sort(summaries, {}, get_min_rank);
+  std::ranges::for_each(list.roots, add_entry);
   std::map<uint64_t, Row> rows_by_rank;
   for (Row& row : rows) rows_by_rank.emplace(get_rank(row.id), std::move(row));
-  for (const PageSummary& summary : summaries) {
+  while (!entries_by_min_rank.empty()) {
+    const auto entry = entries_by_min_rank.extract(entries_by_min_rank.begin());
     const bool is_full = rows_by_rank.size() >= page.get_end_index();
-    if (is_full && (rows_by_rank.empty() || get_min_rank(summary) > rows_by_rank.rbegin()->first)) break;
+    if (is_full && (rows_by_rank.empty() || entry.key() > rows_by_rank.rbegin()->first)) break;
+    const auto& [level, summary] = entry.mapped();
+    if (level > 0) {
+      const StoredNode node = TUVALO_TRY(read_node(level, summary.get_batch_index()));
+      for (const PageSummary& child : node.children) add_entry({static_cast<uint8_t>(level - 1), child});
+      continue;
+    }
     std::optional<std::vector<Row>> stored = TUVALO_TRY(read_page<Row>(summary.number, extent));
     if (!stored) {
       removed_rows.emplace(removed_rows.value_or(summary.range)).merge(summary.range);

@@ -1,6 +1,6 @@
 // The ended orders, trades and incomes that have left the OrderStore, on disk in encrypted pages, and the chain ids of
-// accepted orders. Only a summary of each page is in memory. The oldest pages are removed past a limit, but the ids are
-// kept for good: names have no order, so only an unbounded set can refuse every used name and accept every new one.
+// accepted orders. Only the roots of a PageIndex are in memory. The oldest pages are removed past a limit, but the ids
+// are kept for good: names have no order, so only an unbounded set can refuse every used name and accept every new one.
 //
 // The journal says how many batches count. A later batch is ignored, and is replaced by the next of its index.
 #pragma once
@@ -9,6 +9,7 @@
 
 #include "crypto/secret.hpp"
 #include "gateway/order_store.hpp"
+#include "gateway/page_index.hpp"
 #include "gateway/paging.hpp"
 #include "gateway/platform.hpp"
 
@@ -73,33 +74,16 @@ class RowArchive {
                                                      std::vector<Row> rows) const;
 
  private:
-  struct PageSummary {
-    uint64_t number = 0;  // The batch's index times max_batch_page_count, plus the page's index in the batch.
-    RowKind list = RowKind::order;
-    uint32_t row_count = 0;
-    MissingRows range;
-    uint64_t min_order_id = UINT64_MAX;
-    uint64_t max_order_id = 0;
-    uint64_t market_mask = 0;  // A bit for each market id modulo 64.
-    uint8_t kind_mask = 0;     // A bit for each RowKind.
-    TUVALO_FIELDS(number, list, row_count, range, min_order_id, max_order_id, market_mask, kind_mask)
-
-    uint64_t get_batch_index() const { return number / max_batch_page_count; }
-  };
-  struct PageList {
-    std::deque<PageSummary> pages;  // Ascending by number.
-    uint64_t row_count = 0;
-    std::optional<MissingRows> removed_rows;
-    uint64_t removal_batch_index = 0;  // Of the batch that last caused a removal.
+  struct StoredNode {
+    uint64_t batch_id = 0;  // Zero above level 1.
+    std::vector<PageSummary> children;
+    TUVALO_FIELDS(batch_id, children)
   };
 
-  static constexpr uint64_t max_batch_page_count = 1 << 16;
+  RowArchive(const Platform& platform, storage::Path directory, const crypto::SecretKey& key);
 
-  RowArchive(const Platform& platform, storage::Path directory, const crypto::SecretKey& key)
-      : platform_(platform), directory_(std::move(directory)), key_(key) {}
-
-  // Returns the numbers of the pages that are past the limit now.
-  std::vector<uint64_t> add_summaries(uint64_t batch_index, const std::vector<PageSummary>& summaries);
+  Result<StoredNode> read_node(uint8_t level, uint64_t batch_index) const;
+  void add_node(uint8_t level, uint64_t batch_index, const StoredNode& node, Database::Changes& changes) const;
   template <class Row>
   void add_pages(uint64_t batch_index, const std::vector<Row>& rows, std::vector<PageSummary>& summaries,
                  Database::Changes& changes) const;
@@ -117,8 +101,8 @@ class RowArchive {
   storage::Path directory_;
   crypto::SecretKey key_;
   std::shared_ptr<Database> database_;
-  mutable std::shared_mutex mutex_;  // Guards `lists_`.
-  std::map<RowKind, PageList> lists_{{RowKind::order, {}}, {RowKind::trade, {}}, {RowKind::income, {}}};
+  mutable std::shared_mutex mutex_;  // Guards `index_`.
+  PageIndex index_;
 };
 
 }  // namespace tuvalo::gateway

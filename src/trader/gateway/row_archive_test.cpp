@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "gateway/database_testing.hpp"
 #include "gateway/platform_testing.hpp"
 
 namespace tuvalo::gateway {
@@ -68,7 +69,7 @@ TEST_F(RowArchiveTest, RefusesToOpenWithoutABatch) {
   }
   const auto truncated = open_archive(1);
   ASSERT_FALSE(truncated);
-  EXPECT_THAT(truncated.error().message, HasSubstr("lacks batch 1 of 1"));
+  EXPECT_THAT(truncated.error().message, HasSubstr("lacks batch 1; the journal counts 1 batches"));
   std::filesystem::remove_all(path);
   EXPECT_FALSE(open_archive(1));
 }
@@ -122,6 +123,27 @@ TEST_F(RowArchiveTest, PagesOrdersThatEndedInAnyOrder) {
       return page.contains(order.terms.market, order.id, order.create_time_ms) ? &order : nullptr;
     });
     ASSERT_TRUE(select_orders(*archive, page, {batches.size()}).rows == expected) << count;
+  }
+}
+
+TEST_F(RowArchiveTest, FindsEveryOrderUnderSeveralLevelsOfTheIndex) {
+  constexpr uint64_t batch_count = 2 * PageIndex::fanout * PageIndex::fanout + PageIndex::fanout + 1;
+  constexpr uint64_t retained_count = 100;
+  system.platform.row_limits.max_archived_count = retained_count;
+  system.platform.open_database = [database = std::make_shared<MemoryDatabase>()](auto&&...) { return database; };
+  std::shared_ptr<RowArchive> archive;
+  for (uint64_t index = 0; index < batch_count; ++index) {
+    if (index % 3 == 0) archive = require_value(open_archive(index));
+    require_value(archive->add_batch(index, {.orders = {make_order(1'000 + index)}}));  // It is replaced.
+    require_value(archive->add_batch(index, {.orders = {make_order(index + 1)}}));
+    std::vector<Order> expected;
+    for (LocalOrderId id = index - std::min(index, retained_count); id <= index; ++id)
+      expected.push_back(make_order(id + 1));
+    for (const bool has_start : {true, false}) {
+      const Page page{.end_time_ms = UINT64_MAX, .row_count = batch_count, .has_start = has_start};
+      ASSERT_TRUE(select_orders(*archive, page, {index + 1}).rows == expected) << index;
+    }
+    for (const Order& order : expected) ASSERT_TRUE(require_value(archive->find_order(order.id, {index + 1})) == order);
   }
 }
 

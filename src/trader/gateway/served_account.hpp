@@ -16,7 +16,7 @@ struct RequestLane {
   std::atomic<size_t> unanswered_count = 0;
 };
 
-// What the accounts share. Each account gets one of the sync and statement runners.
+// What the accounts share. Each account gets one of the compaction, sync and statement runners.
 struct SharedServices {
   net::Loop& loop;
   const Platform& platform;
@@ -25,7 +25,7 @@ struct SharedServices {
   MarketDataService& market_data;
   TaskRunner& query_runner;
   TaskRunner& stream_runner;
-  TaskRunner& compaction_runner;
+  std::vector<TaskRunner*> compaction_runners;
   std::vector<TaskRunner*> sync_runners;
   std::vector<TaskRunner*> statement_runners;
   Upstreams upstreams{};
