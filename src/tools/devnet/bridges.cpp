@@ -40,11 +40,7 @@ Path get_bridge_directory(const Devnet& devnet, size_t index) {
 std::string format_url(size_t port) { return fmt::format("http://{}:{}", loopback_host, port); }
 net::Url make_rpc_url(uint16_t port) { return {.address = {loopback_host, port}}; }
 
-Path get_contracts_directory() {
-  const char* directory = std::getenv("TUVALO_CONTRACTS_DIRECTORY");
-  if (directory != nullptr) return std::filesystem::absolute(directory);
-  return (std::filesystem::read_symlink("/proc/self/exe").parent_path() / "../../contracts").lexically_normal();
-}
+Path get_contracts_directory() { return get_resource_directory("TUVALO_CONTRACTS_DIRECTORY", "contracts"); }
 
 void bind_deployment(launch::TomlSchema& schema, Deployment& deployment) {
   schema.require("port", deployment.port);

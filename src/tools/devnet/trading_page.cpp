@@ -37,11 +37,7 @@ Path get_page_directory(const Devnet& devnet) { return devnet.directory / "page"
 Path get_relay_directory(const Devnet& devnet) { return devnet.directory / "relay"; }
 Path get_settings_path(const Devnet& devnet) { return get_page_directory(devnet) / "settings.toml"; }
 
-Path get_file_directory() {
-  const char* directory = std::getenv("TUVALO_PAGE_DIRECTORY");
-  if (directory != nullptr) return std::filesystem::absolute(directory);
-  return (std::filesystem::read_symlink("/proc/self/exe").parent_path() / "../../web").lexically_normal();
-}
+Path get_file_directory() { return get_resource_directory("TUVALO_PAGE_DIRECTORY", "web"); }
 
 void bind_settings(launch::TomlSchema& schema, PageSettings& settings) {
   schema.require("port", settings.port);
