@@ -9,7 +9,7 @@ With the storage cleared under an open page, each order was *Not executed*, and 
 
 **Fix.** A value without the record's shape is replaced by an empty record, with a notice. Another notice stays while writes fail.
 
-**Open (W33).** A record of the right shape whose height is above the chain's leaves the page at *Connecting*. The page cannot tell it from validators that are behind, and discarding
-the record then would lose unresolved orders. Only an edited record has shown it. Its test in the same file is expected to fail.
+**W33.** A record of the right shape whose height was above the chain's left the page at *Connecting*. The page cannot tell it from validators that are behind, and discarding
+the record unasked would lose unresolved orders. Only an edited record has shown it. A notice now names both heights, and its button continues from the chain's, with the unresolved actions as unknown.
 
-**Test.** `tests/web/ticket.test.js`, W31, which failed before the fix, and "an order that the browser cannot store is never sent".
+**Test.** `tests/web/ticket.test.js`, W31 and W33, which failed before their fixes, and "an order that the browser cannot store is never sent".

@@ -5,7 +5,7 @@ import { after, before, beforeEach, test } from "node:test";
 import { SNAPSHOT_BLOCKS } from "../gateway/gateway_devnet.js";
 import { waitUntil } from "../harness/devnet.js";
 import { waitForRow, waitForText } from "./browser_testing.js";
-import { fillTicket, PageDevnet, submitOrder, waitForAccount } from "./trading_page_testing.js";
+import { clickButton, fillTicket, PageDevnet, submitOrder, waitForAccount } from "./trading_page_testing.js";
 
 const stop = { side: "Sell", type: "market stop", "trigger-price": "95000", size: "0.01" };
 const maxExpiryBlocks = 40;
@@ -172,13 +172,17 @@ test("W31: a damaged record is replaced, and the page says so and lists the open
   await waitForRow(page, "activity", "98,650.0");
 });
 
-test("W33: the page opens with a stored height above the chain's", { todo: "a known issue" }, async () => {
+test("W33: a stored height above the chain's gets a notice, whose button connects the page", async () => {
   const page = await cluster.openTrader(0);
   await reloadWithDamagedRecord(page, { resumeHeight: 10n ** 9n });
-  const isDecided = async () =>
-    (await page.textContent("#chain-state")) === "Live" || /below resumeAfter/.test(await page.textContent("#banner"));
-  await waitUntil("a validator has answered", isDecided);
-  assert.equal(await page.textContent("#chain-state"), "Live");
+  await waitForText(page, "action-notices", "record is at block 1,000,000,000, but the validators have shown only");
+  await clickButton(page, "Continue from the chain's block");
+  await waitForText(page, "chain-state", "Live");
+  assert.ok(await page.isHidden("#action-notices"));
+  await submitOrder(page, { price: "98660", size: "0.01" });
+  await waitForOpenOrder(98_660);
+  await page.reload();
+  await waitForText(page, "chain-state", "Live");
 });
 
 test("a stop that is sent into a halt has no outcome, and its drop gets a notice", async () => {

@@ -44,6 +44,8 @@ export class AccountSession {
   /** The last failure of each kind since the page was live, so that a dead validator does not hide what others say. */
   readonly failures = new Map<string, string>();
   trader: Trader | undefined;
+  /** The highest verified height, while it is below the record's `resumeHeight` and so prevents a login. */
+  heightBelowRecord: bigint | undefined;
   /** Those of this tab that have no outcome yet. */
   readonly submissions = new Set<Submission>();
   onChange = (): void => {};
@@ -119,6 +121,16 @@ export class AccountSession {
     this.onChange();
   }
 
+  /** Only the trader can tell a wrong record from validators that are behind, so the page never calls it unasked. */
+  resumeFromChainHeight(): void {
+    if (this.heightBelowRecord === undefined) return;
+    this.heightBelowRecord = undefined;
+    this.closeTrader("The page connects again.");
+    records.skipMissedUpdates(this.record);
+    this.record.checkpoint = undefined;
+    this.publishChange();
+  }
+
   private createTrader(openTransport: OpenTransport): Trader {
     const { chainId, seeds } = this.config;
     const { resumeHeight: resumeAfter, checkpoint } = this.record;
@@ -134,7 +146,11 @@ export class AccountSession {
   private async runTrader(trader: Trader): Promise<void> {
     this.trader = trader;
     const closed = new Promise((resolve) => trader.on("status", ({ state }) => state === "closed" && resolve(state)));
-    trader.on("validatorFailure", ({ message }) => this.addFailure(message));
+    trader.on("validatorFailure", ({ message }) => {
+      this.addFailure(message);
+      const { height } = trader.getStatus();
+      if (height > 0n) this.heightBelowRecord = height < (this.record.resumeHeight ?? 0n) ? height : undefined;
+    });
     trader.on("markets", ({ markets }) => {
       this.markets = markets;
       this.onChange();
@@ -150,6 +166,7 @@ export class AccountSession {
       trader.subscribeToMarkets();
       await trader.connect();
       this.isConnected = true;
+      this.heightBelowRecord = undefined;
       await closed;
       this.isConnected = false;
       // A closed trader's methods throw its reason.

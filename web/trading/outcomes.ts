@@ -1,5 +1,6 @@
 // What became of orders and other actions, as badges, messages and notices.
 import { createElement, createSpan, getElement, onAction, setContent } from "../common/dom.js";
+import { formatDecimal } from "../common/format.js";
 import { findPlacedOrder } from "./account_record.js";
 import type { ActionRecord, OrderRecord } from "./account_record.js";
 import type { AccountSession, Submission } from "./account_session.js";
@@ -85,7 +86,17 @@ export function createCancelButton(market: number, clientOrderId: bigint): HTMLE
   return createElement("button", attributes, "Cancel");
 }
 
+function createHeightNotice(recordHeight: bigint, chainHeight: bigint): HTMLElement {
+  const text =
+    `This browser's record is at block ${formatDecimal(String(recordHeight))}, but the validators have shown only ` +
+    `block ${formatDecimal(String(chainHeight))}. If they are behind, the page connects once they catch up. If the ` +
+    "record is wrong, continue without it, and check your positions and statement. ";
+  const button = createElement("button", { "data-action": "resume-from-chain" }, "Continue from the chain's block");
+  return createElement("p", {}, createSpan("", text), button);
+}
+
 export function initializeNotices(session: AccountSession): void {
+  onAction("resume-from-chain", () => session.resumeFromChainHeight());
   onAction("dismiss", ({ id }) => {
     for (const action of session.record.actions) if (action.id === id) action.hasNotice = false;
     session.publishChange();
@@ -107,6 +118,8 @@ export function renderNotices(session: AccountSession): void {
   };
   const notices = session.record.actions.filter(({ hasNotice }) => hasNotice).map(createNotice);
   const { wasDamaged, hasWriteFailure } = session.store;
+  if (session.heightBelowRecord !== undefined)
+    notices.push(createHeightNotice(session.record.resumeHeight ?? 0n, session.heightBelowRecord));
   if (wasDamaged) notices.push(createElement("p", {}, damagedRecordText));
   if (hasWriteFailure) notices.push(createElement("p", {}, writeFailureText));
   getElement("action-notices").hidden = notices.length === 0;

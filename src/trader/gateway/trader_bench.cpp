@@ -203,13 +203,14 @@ const Credentials& get_credentials() {
 }
 
 // The parameters are sorted, so the signature is valid in both APIs. Like a bot's, each order has a client order id.
-std::string make_signed_order() {
+std::string make_signed_order(bool awaits_finality = false) {
   const protocol::MarketParameters& market = get_devnet().genesis.markets[0];
   const std::string order = fmt::format(
-      "apiKey={}&newClientOrderId=bench-{}&price={}&quantity={}&side=BUY&symbol={}&timeInForce=IOC&timestamp={}&type="
+      "apiKey={}&newClientOrderId=bench-{}&{}price={}&quantity={}&side=BUY&symbol={}&timeInForce=IOC&timestamp={}&type="
       "LIMIT",
       get_credentials().api_key, crypto::get_system_random().generate_u64(),
-      exchange::format_price(get_order_price(), market), exchange::format_size(protocol::Size(1), market), market.name,
+      awaits_finality ? "newOrderRespType=RESULT&" : "", exchange::format_price(get_order_price(), market),
+      exchange::format_size(protocol::Size(1), market), market.name,
       std::chrono::system_clock::now().time_since_epoch() / 1ms);
   return fmt::format("{}&signature={}", order, compute_signature(get_credentials().api_secret, order));
 }
@@ -305,8 +306,9 @@ BENCHMARK(send_with_gateway_batches)->ArgName("orders")->Arg(10'000)->Iterations
 // Sends orders at a fixed rate over one connection to the WebSocket API, and reads the replies, on one thread.
 class WebSocketSender {
  public:
-  WebSocketSender(std::vector<GatewaySample>& samples, SteadyClock::time_point start, int64_t rate)
-      : samples_(samples), start_(start), rate_(rate) {}
+  WebSocketSender(std::vector<GatewaySample>& samples, SteadyClock::time_point start, int64_t rate,
+                  bool awaits_finality = false)
+      : samples_(samples), start_(start), rate_(rate), awaits_finality_(awaits_finality) {}
 
   void run() {
     const net::Address& address = get_gateway_config().listen;
@@ -333,7 +335,8 @@ class WebSocketSender {
 
   void add_request() {
     json::object parameters;
-    for (const auto& [name, value] : require(net::parse_query(make_signed_order()))) parameters[name] = value;
+    for (const auto& [name, value] : require(net::parse_query(make_signed_order(awaits_finality_))))
+      parameters[name] = value;
     requests_.push_back(json::serialize(
         json::object{{"id", requests_.size()}, {"method", "order.place"}, {"params", std::move(parameters)}}));
   }
@@ -363,6 +366,7 @@ class WebSocketSender {
   std::vector<GatewaySample>& samples_;
   SteadyClock::time_point start_;
   int64_t rate_;
+  bool awaits_finality_;
   boost::asio::io_context context_{1};
   boost::beast::websocket::stream<boost::asio::ip::tcp::socket, /*deflateSupported=*/false> socket_{context_};
   boost::asio::steady_timer timer_{context_};
@@ -380,8 +384,29 @@ void measure_websocket(benchmark::State& state, SteadyClock::time_point start) {
 void send_with_gateway_websocket(benchmark::State& state) { measure_websocket(state, SteadyClock::now() + 500ms); }
 BENCHMARK(send_with_gateway_websocket)
     ->ArgNames({"orders", "rate"})
+    ->Args({200, 37})
     ->Args({10'000, 0})
     ->Args({50'000, 5'000})
+    ->Iterations(1)
+    ->Unit(benchmark::kMillisecond);
+
+// As send_with_gateway_websocket(), with replies at finality.
+void finalize_with_gateway_websocket(benchmark::State& state) {
+  const auto start = SteadyClock::now() + 500ms;
+  std::vector<GatewaySample> samples(state.range(0));
+  for ([[maybe_unused]] auto iteration : state) WebSocketSender(samples, start, state.range(1), true).run();
+  std::vector<double> saved_ms;
+  for (int64_t index = 0; index < std::ssize(samples); ++index) {
+    if (samples[index].reply.find(R"("reason":"immediate_or_cancel")") != std::string::npos)
+      saved_ms.push_back(Milliseconds(samples[index].reply_time - get_due_time(start, index, state.range(1))).count());
+  }
+  state.counters["failed"] = static_cast<double>(samples.size() - saved_ms.size());
+  report_percentiles(state, "saved", saved_ms);
+}
+BENCHMARK(finalize_with_gateway_websocket)
+    ->ArgNames({"orders", "rate"})
+    ->Args({200, 37})
+    ->Args({10'000, 0})
     ->Iterations(1)
     ->Unit(benchmark::kMillisecond);
 
