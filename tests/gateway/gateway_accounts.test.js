@@ -91,14 +91,15 @@ it("gives a WebSocket session only the account that signed", async () => {
 });
 
 it("applies the limits to the flooding account alone", async () => {
-  const element = { ...BID, timeInForce: "IOC" };
+  // An order is listed as open until its outcome, so each reply waits for finality.
+  const element = { ...BID, timeInForce: "IOC", newOrderRespType: "RESULT" };
   const batchOrders = JSON.stringify(Array(MAX_ACTION_RATE).fill(element));
   const sendBatch = () => bob.call("POST", "/fapi/v1/batchOrders", { batchOrders });
   const refusal = await waitUntil("the rate is exceeded", async () =>
     (await Promise.all([sendBatch(), sendBatch(), sendBatch()])).flat().find(({ msg }) => /action_rate/.test(msg)),
   );
   assert.equal(refusal.code, -1003);
-  assert.equal((await alice.call("POST", "/fapi/v1/order", { ...BID, timeInForce: "IOC" })).code, undefined);
+  assert.equal((await alice.call("POST", "/fapi/v1/order", element)).code, undefined);
 
   const socket = await openSocket(bob, "/ws-fapi/v1");
   await callSocket(socket, "session.logon", { apiKey: bob.api_key }, bob);
