@@ -30,7 +30,7 @@ build/contracts/TuvaloBridge.hex: node_modules/.package-lock.json $(wildcard con
 web: typescript
 	@node web/build.js build/web
 
-package: build web
+package: build web contracts
 	@scripts/install-packages package
 	@scripts/package build/release build/package
 

@@ -3,9 +3,11 @@ include(CMakePackageConfigHelpers)
 
 install(TARGETS tuvalo COMPONENT program)
 install(DIRECTORY config deploy DESTINATION share/tuvalo COMPONENT program PATTERN "*_test.yml" EXCLUDE)
-# The trading page, if `make web` has built it.
+# The trading page and the contracts, if `make web contracts` has built them.
 install(DIRECTORY build/web/ DESTINATION share/tuvalo/web COMPONENT program OPTIONAL)
+install(DIRECTORY build/contracts DESTINATION share/tuvalo COMPONENT program OPTIONAL PATTERN anvil EXCLUDE)
 install(DIRECTORY docs/ DESTINATION share/doc/tuvalo COMPONENT program)
+install(FILES CHANGELOG.md DESTINATION share/doc/tuvalo COMPONENT program)
 install(FILES LICENSE DESTINATION share/doc/tuvalo RENAME copyright COMPONENT program)
 
 add_library(tuvalo_sdk INTERFACE)
@@ -36,6 +38,6 @@ endfunction()
 
 tuvalo_install_library(sdk)
 install(EXPORT tuvalo-targets NAMESPACE tuvalo:: DESTINATION lib/cmake/tuvalo COMPONENT sdk)
-write_basic_package_version_file(tuvalo-config-version.cmake COMPATIBILITY SameMajorVersion)
+write_basic_package_version_file(tuvalo-config-version.cmake COMPATIBILITY SameMinorVersion)
 install(FILES cmake/tuvalo-config.cmake cmake/sdk-dependencies.cmake ${PROJECT_BINARY_DIR}/tuvalo-config-version.cmake
         DESTINATION lib/cmake/tuvalo COMPONENT sdk)

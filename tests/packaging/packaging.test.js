@@ -2,7 +2,7 @@
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { once } from "node:events";
-import { access, cp, mkdir, readdir, readFile, symlink } from "node:fs/promises";
+import { access, cp, mkdir, readdir, readFile, realpath, symlink } from "node:fs/promises";
 import { dirname, join } from "node:path";
 import { after, before, test } from "node:test";
 
@@ -39,7 +39,7 @@ before(async () => {
 });
 after(() => devnet.stop());
 
-test("the .deb holds the program, the unit, the example configuration and the page, and names its libraries", async () => {
+test("the .deb holds the program, the unit, the example configuration, the contract and the page, and names its libraries", async () => {
   const deb = await findFile(getPath("packages"), ".deb");
   assert.match(await runProgram("dpkg-deb", ["--field", deb, "Depends"]), /libsecp256k1-1/);
   await runProgram("dpkg-deb", ["--extract", deb, getPath("deb")]);
@@ -48,6 +48,8 @@ test("the .deb holds the program, the unit, the example configuration and the pa
     "usr/lib/sysusers.d/tuvalo.conf",
     "usr/share/tuvalo/config/validator.toml",
     "usr/share/tuvalo/config/oracle-feeder.toml",
+    "usr/share/doc/tuvalo/CHANGELOG.md",
+    "usr/share/tuvalo/contracts/TuvaloBridge.hex",
     "usr/share/tuvalo/web/index.html",
     "usr/share/tuvalo/web/main.js",
     "usr/share/tuvalo/web/licenses.txt",
@@ -69,6 +71,26 @@ test("the tarball runs tuvalo bench with no library of the host but the C librar
   const report = JSON.parse(output.trim().split("\n").at(-1));
   assert.ok(report.finalized > 0);
   assert.equal(report.unresolved, 0);
+});
+
+test("O23: the tarball starts a devnet with its own page and contracts, and anvil from PATH", async (context) => {
+  await unpackArchive(await findFile(getPath("packages"), ".tar.gz"), getPath("installed"));
+  const directory = getPath("page-devnet");
+  const runDevnet = (searchPath, ...words) =>
+    runProgram(getPath("installed/bin/tuvalo"), ["devnet", ...words, "--dir", directory], {
+      cwd: getPath(),
+      env: { PATH: searchPath },
+    });
+  const options = ["up", "--page", "--validators", 1, "--traders", 2, "--markets", 1, "--proof-profile", "none"];
+  await assert.rejects(runDevnet(getPath("no-programs"), ...options), /anvil is in neither/);
+
+  const anvilDirectory = dirname(await realpath(join(sourceDirectory, "build/contracts/anvil")));
+  context.after(() => runDevnet(anvilDirectory, "down"));
+  await runDevnet(anvilDirectory, ...options);
+  const { page, evm } = JSON.parse(await readFile(join(directory, "devnet.json"), "utf8"));
+  const fetchText = async (name) => (await fetch(new URL(name, page.url))).text();
+  assert.equal(await fetchText("main.js"), await readFile(getPath("installed/share/tuvalo/web/main.js"), "utf8"));
+  assert.equal(JSON.parse(await fetchText("config.json")).bridge.contract, evm.contract);
 });
 
 test("a find_package project places an order, which fills", async () => {

@@ -4,6 +4,7 @@
 
 #include "bridge/contract_reader.hpp"
 #include "bridge/transactions.hpp"
+#include "devnet/data_files.hpp"
 #include "devnet/directory_lock.hpp"
 #include "devnet/node_config.hpp"
 #include "devnet/ports.hpp"
@@ -42,6 +43,12 @@ net::Url make_rpc_url(uint16_t port) { return {.address = {loopback_host, port}}
 
 Path get_contracts_directory() { return get_resource_directory("TUVALO_CONTRACTS_DIRECTORY", "contracts"); }
 
+Result<Path> find_anvil() {
+  if (std::optional<Path> path = find_program("anvil", get_contracts_directory())) return *path;
+  return make_error("anvil is in neither {} nor PATH; run `make contracts`, or install Foundry's anvil",
+                    get_contracts_directory().string());
+}
+
 void bind_deployment(launch::TomlSchema& schema, Deployment& deployment) {
   schema.require("port", deployment.port);
   schema.bind_text("contract", deployment.contract, evm::format_data, evm::parse_address);
@@ -70,7 +77,8 @@ Result<> start_evm(const Devnet& devnet, uint16_t port) {
   const Path directory = get_evm_directory(devnet);
   if (TUVALO_TRY(find_recorded_process(directory))) return {};
   const Path state_path = directory / "state.json";
-  const std::vector<std::string> words{get_contracts_directory() / "anvil",
+  const Path program = TUVALO_TRY(find_anvil());
+  const std::vector<std::string> words{program,
                                        "--quiet",
                                        "--accounts=0",
                                        "--hardfork=cancun",
@@ -174,11 +182,12 @@ Result<> check_connected(const std::string& url, size_t bridge_count) {
 Result<> check_bridge_options(const BridgeOptions& options) {
   TUVALO_TRY(bridge::check_periods(options.dispute_s, options.handover_s));
   const Path directory = get_contracts_directory();
-  if (std::error_code error; exists(directory / "anvil", error) && exists(directory / "TuvaloBridge.hex", error))
-    return {};
-  return make_error(
-      "{} lacks anvil or TuvaloBridge.hex; run `make contracts`, or set TUVALO_CONTRACTS_DIRECTORY to its output",
-      directory.string());
+  if (std::error_code error; !exists(directory / "TuvaloBridge.hex", error))
+    return make_error(
+        "{} lacks TuvaloBridge.hex; run `make contracts`, or set TUVALO_CONTRACTS_DIRECTORY to its output",
+        directory.string());
+  TUVALO_TRY(find_anvil());
+  return {};
 }
 
 Result<> create_bridges(const Devnet& devnet, const BridgeOptions& options) {

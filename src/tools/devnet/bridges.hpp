@@ -1,5 +1,5 @@
 // A devnet's EVM node, bridge contract and bridge processes, in the subdirectories evm and bridge-N. They need the
-// files of `make contracts`, from $TUVALO_CONTRACTS_DIRECTORY or else from the build tree of this program.
+// files of `make contracts`, which data_files.hpp finds.
 #pragma once
 
 #include <boost/json/fwd.hpp>

@@ -141,11 +141,6 @@ Result<boost::json::object> describe_process(const launch::Path& directory, cons
                              {"log_file", (directory / "log").string()}};
 }
 
-launch::Path get_resource_directory(const char* variable_name, std::string_view default_name) {
-  if (const char* directory = std::getenv(variable_name)) return std::filesystem::absolute(directory);
-  return (std::filesystem::read_symlink("/proc/self/exe").parent_path() / "../.." / default_name).lexically_normal();
-}
-
 std::string read_last_line(const launch::Path& path) {
   std::ifstream file(path);
   std::string last_line;

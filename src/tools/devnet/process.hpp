@@ -39,10 +39,6 @@ enum class Lifetime : uint8_t {
 // The recorded process's entry in devnet.json.
 [[nodiscard]] Result<boost::json::object> describe_process(const launch::Path& directory, const std::string& url);
 
-// The directory that the environment variable `variable_name` names, or else `default_name` in this program's build
-// tree.
-launch::Path get_resource_directory(const char* variable_name, std::string_view default_name);
-
 // Of a log file. Empty if it cannot be read.
 std::string read_last_line(const launch::Path& path);
 

@@ -4,6 +4,7 @@
 
 #include "client/trader.hpp"
 #include "devnet/bridges.hpp"
+#include "devnet/data_files.hpp"
 #include "devnet/node_config.hpp"
 #include "devnet/ports.hpp"
 #include "devnet/process.hpp"

@@ -1,5 +1,5 @@
 // What a browser needs to trade on a devnet: a relay, a static host for the page, and quotes to trade against. The
-// page's files are those of `make web`, from $TUVALO_PAGE_DIRECTORY or else from the build tree of this program.
+// page's files are those of `make web`, which data_files.hpp finds.
 #pragma once
 
 #include <boost/json/fwd.hpp>
