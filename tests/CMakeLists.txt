@@ -10,7 +10,7 @@ target_compile_definitions(system_test PRIVATE TUVALO_PROGRAM="$<TARGET_FILE:tuv
                                                TUVALO_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}")
 target_link_libraries(
   system_test
-  PRIVATE tuvalo_api tuvalo_exchange tuvalo_client tuvalo_devnet tuvalo_gateway tuvalo_load tuvalo_node
+  PRIVATE tuvalo_api tuvalo_bridge tuvalo_exchange tuvalo_client tuvalo_devnet tuvalo_gateway tuvalo_load tuvalo_node
           tuvalo_observer tuvalo_operator_tools tuvalo_statement tuvalo_storage tuvalo_wallet Boost::json GTest::gmock
           GTest::gtest_main)
 # PROCESSORS keeps ctest from running more clusters at once than the machine can carry.

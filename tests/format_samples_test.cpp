@@ -6,6 +6,8 @@
 #include "api/chain_testing.hpp"
 #include "audit/history.hpp"
 #include "audit/read_log.hpp"
+#include "bridge/membership.hpp"
+#include "bridge/withdrawal_log.hpp"
 #include "consensus/safety_record.hpp"
 #include "devnet/devnet.hpp"
 #include "execution/chain_testing.hpp"
@@ -22,6 +24,7 @@
 #include "ledger/signed_results.hpp"
 #include "node/deposit_file.hpp"
 #include "observer/archive.hpp"
+#include "operator_tools/source_state.hpp"
 #include "statement/disclosure.hpp"
 #include "statement/statement_file.hpp"
 #include "storage/format.hpp"
@@ -336,6 +339,40 @@ TEST_F(FormatSamplesTest, HistoryOfVersionThreeOpens) {
     EXPECT_EQ(order.resolution, audit::Resolution::finalized);
     EXPECT_GT(order.stream.sequence, 0);
   }
+}
+
+// From a load of a few orders by release 0.6.0.
+TEST_F(FormatSamplesTest, HistoryOfVersionFourOpens) {
+  const audit::HeightRecords records =
+      audit::HistoryFile(Path(TUVALO_SOURCE_DIRECTORY) / "tests/samples/load-history-4")
+          .read_records(audit::summary_frame_height);
+  ASSERT_EQ(records.orders.size(), 8);
+  EXPECT_THAT(records.orders,
+              testing::Each(testing::Field(&audit::OrderRecord::resolution, audit::Resolution::finalized)));
+  EXPECT_TRUE(std::ranges::any_of(records.orders, [](const auto& order) { return order.sequencing.has_value(); }));
+}
+
+TEST_F(FormatSamplesTest, BridgeDataDirectoryOpens) {
+  const bridge::Membership membership{{{1, {"http://first.example", "http://latest.example"}}}, protocol::PublicKey{2}};
+  const std::vector<protocol::WithdrawalAuthorization> authorizations{{{3}, protocol::Money(4), {5}},
+                                                                      {{6}, protocol::Money(7), {8}}};
+  const Path path = copy_sample("bridge-data", [&](const Path& path) {
+    require_value(require_value(bridge::WithdrawalLog::open(path)).append(authorizations));
+    require_value(bridge::write_membership(path, membership));
+  });
+  EXPECT_EQ(require_value(bridge::read_membership(path)), membership);
+  const bridge::WithdrawalLog log = require_value(bridge::WithdrawalLog::open(path));
+  EXPECT_EQ(encode(std::vector(log.get_authorizations().begin(), log.get_authorizations().end())),
+            encode(authorizations));
+}
+
+TEST_F(FormatSamplesTest, FeederSourceStateOpens) {
+  const Path path = copy_sample("feeder-sources", [](const Path& path) {
+    require_value(operator_tools::write_source_state(path, {{{"a", "BTCUSDC", "1.5"}}, {{"b", 2}}}));
+  });
+  const operator_tools::SourceState state = require_value(operator_tools::read_source_state(path));
+  EXPECT_THAT(state.outliers, testing::ElementsAre(testing::FieldsAre("a", "BTCUSDC", "1.5")));
+  EXPECT_THAT(state.rate_limits, testing::ElementsAre(testing::FieldsAre("b", 2)));
 }
 
 TEST_F(FormatSamplesTest, SavedStatementOpens) {
