@@ -30,7 +30,9 @@ export const SNAPSHOT_BLOCKS = 20;
 
 export async function stopProcess({ pid }, signal = "SIGTERM") {
   process.kill(pid, signal);
-  const hasExited = async () => /^$|\) Z /.test(await readFile(`/proc/${pid}/stat`, "utf8").catch(() => ""));
+  // The main thread is a zombie while the other threads still hold the ports and locks.
+  const hasExited = async () =>
+    /^$|State:\tZ.*Threads:\t1\n/s.test(await readFile(`/proc/${pid}/status`, "utf8").catch(() => ""));
   await waitUntil(`process ${pid} has exited`, hasExited);
 }
 
