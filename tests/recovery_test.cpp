@@ -21,11 +21,20 @@ std::string read_log(const Cluster& cluster, size_t index) {
   return require_value(launch::read_text_file(std::string(cluster.get_validator(index).at("log_file").as_string())));
 }
 
-int64_t read_executed_height(const Cluster& cluster, size_t index) {
+struct Progress {
+  int64_t executed_height = 0;
+  int64_t head_height = 0;  // of the newest block that the validator knows to be final
+};
+
+Progress read_progress(const Cluster& cluster, size_t index) {
   const std::string metrics =
       require_value(net::HttpClient(cluster.get_url(index), {.timeout = 30s}).get("/metrics")).body;
-  const std::string_view name = "\ntuvalo_executed_height ";
-  return std::stoll(metrics.substr(metrics.find(name) + name.size()));
+  const auto parse_metric = [&](std::string_view name) -> int64_t {
+    const std::string prefix = fmt::format("\ntuvalo_{} ", name);
+    return std::stoll(metrics.substr(metrics.find(prefix) + prefix.size()));
+  };
+  const int64_t executed_height = parse_metric("executed_height");
+  return {executed_height, executed_height + parse_metric("execution_backlog_blocks")};
 }
 
 void wait_for_log_line(const Cluster& cluster, size_t index, std::string_view text, size_t log_offset = 0) {
@@ -39,9 +48,9 @@ void kill_validator(const Cluster& cluster, size_t index) {
   cluster.run_command("down", {"--validator", std::to_string(index)});
 }
 
-// Starts the validator and waits until it votes. Below `min_height`, it must neither serve nor vote.
-void rejoin(const Cluster& cluster, size_t index, int64_t min_height) {
-  cluster.run_command("start", {"--validator", std::to_string(index)});
+// Waits until the validator is live and votes. Below `min_height` it must not serve, and may vote only with at least
+// `min_voting_progress`.
+void wait_for_catch_up(const Cluster& cluster, size_t index, int64_t min_height, Progress min_voting_progress) {
   ASSERT_TRUE(wait_until(default_timeout, [&] {
     const std::optional<json::object> status = fetch_json(cluster.get_url(index), "/v1/status");
     if (!status) return false;
@@ -50,10 +59,18 @@ void rejoin(const Cluster& cluster, size_t index, int64_t min_height) {
     }
     EXPECT_EQ(status->at("state"), "catching_up") << *status;
     if (status->at("is_voting") == true) {
-      EXPECT_GE(read_executed_height(cluster, index), min_height) << *status;
+      const Progress progress = read_progress(cluster, index);
+      EXPECT_GE(progress.executed_height, min_voting_progress.executed_height) << *status;
+      EXPECT_GE(progress.head_height, min_voting_progress.head_height) << *status;
     }
     return false;
   }));
+}
+
+// Starts the validator on a moving chain. Below `min_height`, it must neither serve nor vote.
+void rejoin(const Cluster& cluster, size_t index, int64_t min_height) {
+  cluster.run_command("start", {"--validator", std::to_string(index)});
+  wait_for_catch_up(cluster, index, min_height, {.executed_height = min_height});
 }
 
 // Waits for backfill, too.
@@ -154,8 +171,10 @@ TEST(RecoveryTest, EitherSideKilledDuringASnapshotDownload) {
 
   kill_validator(cluster, 3);
   fs::remove_all(get_data_directory(cluster, 3));
+  int64_t start_height = 0;
   for (size_t attempt = 0; attempt < 2; ++attempt) {
     const size_t log_offset = read_log(cluster, 3).size();
+    start_height = cluster.get_height(0);
     cluster.run_command("start");
     wait_for_log_line(cluster, 3, "downloading the snapshot", log_offset);
     if (attempt == 0) kill_validator(cluster, 3);
@@ -163,7 +182,8 @@ TEST(RecoveryTest, EitherSideKilledDuringASnapshotDownload) {
   const int64_t height = cluster.get_height(0);
   for (size_t index = 0; index < 3; ++index) set_serving_rate(index, false);
   cluster.run_command("start");
-  rejoin(cluster, 3, height);
+  // The kills have halted the chain. In a halt, a validator may vote once it has seen a block from after its start.
+  wait_for_catch_up(cluster, 3, height, {.head_height = start_height + 1});
   expect_vote_to_count(cluster);
   expect_same_history(cluster, 3, 1);
 }
