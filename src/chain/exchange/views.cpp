@@ -1,5 +1,7 @@
 #include "exchange/views.hpp"
 
+#include <boost/sort/pdqsort/pdqsort.hpp>
+
 #include "exchange/bulk_cancel.hpp"
 #include "exchange/collateral.hpp"
 #include "exchange/fees.hpp"
@@ -137,18 +139,36 @@ protocol::AccountView make_account_summary(const State& state, AccountIndex acco
 }
 
 std::vector<protocol::OpenOrderView> list_open_orders(const State& state, AccountIndex account) {
-  std::vector<protocol::OpenOrderView> orders;
-  for (const Position& position : state.accounts[account].positions) {
-    for (const bool reduce_only : {false, true}) {
-      state.books.visit_list(position.get_order_list(reduce_only), [&](OrderIndex /*index*/, const Order& order) {
-        orders.push_back(describe_resting_order(state, order));
-      });
+  const Account& owner = state.accounts[account];
+  boost::container::small_vector<OrderIndex, 16> cursors;
+  for (const Position& position : owner.positions) {
+    for (const OrderList* list : {&position.plain_orders, &position.reduce_only_orders}) {
+      if (list->count > 0) cursors.push_back(list->first);
     }
+  }
+  // A key is a sixth of a view's size, so the keys are sorted and each view is written once.
+  boost::container::small_vector<std::pair<ClientOrderId, const Order*>, 16> keys;
+  keys.reserve(owner.resting_order_count);
+  constexpr size_t prefetch_count = 16;
+  for (size_t first = 0; first < cursors.size(); first += prefetch_count) {
+    state.books.visit_chains(
+        {&cursors[first], std::min(prefetch_count, cursors.size() - first)}, &Order::next_in_position, SIZE_MAX,
+        [&](size_t /*chain*/, const Order& order) { keys.emplace_back(order.client_order_id, &order); });
+  }
+  const auto is_lower = [](const auto& left, const auto& right) { return left.first < right.first; };
+  boost::sort::pdqsort_branchless(keys.begin(), keys.end(), is_lower);
+
+  std::vector<protocol::OpenOrderView> orders;
+  orders.reserve(keys.size() + owner.trigger_count);
+  for (size_t index = 0; index < keys.size(); ++index) {
+    if (index + prefetch_count < keys.size()) prefetch_line(keys[index + prefetch_count].second);
+    orders.push_back(describe_resting_order(state, *keys[index].second));
   }
   visit_trigger_orders(state, account, [&](const TriggerOrder& trigger) {
     if (!trigger.cancel_reason) orders.push_back(describe_trigger_order(trigger));
   });
-  std::ranges::sort(orders, {}, [](const protocol::OpenOrderView& view) { return view.order.client_order_id; });
+  std::ranges::inplace_merge(orders, orders.begin() + std::ssize(keys), {},
+                             [](const protocol::OpenOrderView& view) { return view.order.client_order_id; });
   return orders;
 }
 

@@ -1,10 +1,20 @@
 #include "execution/list_pages.hpp"
 
+#include <boost/sort/pdqsort/pdqsort.hpp>
 #include <numeric>
 
 namespace tuvalo::execution {
 
 using namespace protocol;
+
+namespace {
+
+void sort_distinct_ids(std::vector<ClientOrderId>& ids) {
+  boost::sort::pdqsort(ids.begin(), ids.end());
+  ids.erase(std::ranges::unique(ids).begin(), ids.end());
+}
+
+}  // namespace
 
 ListPageMaker::ListPageMaker(const StateData& state, const Effects& effects)
     : state_(state),
@@ -22,14 +32,12 @@ ListPage ListPageMaker::make_page(exchange::AccountIndex index, bool is_schedule
   const exchange::Exchange& exchange = state_.exchange;
   const bool is_updated = account.update_height == state_.cursor.height;
   const Height base_height = is_updated ? effects_.accounts[account.slot].previous_height : account.update_height;
-  const bool is_short =
-      exchange.get_open_order_count(index) + exchange.get_used_id_run_count(index) <= max_short_list_count;
+  const bool is_short = count_list_entries(exchange, index) <= max_short_list_count;
   if (is_scheduled || is_short || base_height == Height(0))
     return {.open_orders = exchange.list_open_orders(index), .used_id_runs = exchange.list_used_id_runs(index)};
 
   if (!is_updated) return {base_height};
-  // A bulk cancel need not update its account, so this covers every block since the previous update.
-  ListPage page{base_height, exchange.list_deferred_cancels(index, base_height.value)};
+  ListPage page{base_height};
   std::vector<ClientOrderId> accepted_ids;
   for (uint32_t offset = group_offsets_[account.slot]; offset < group_offsets_[account.slot + 1]; ++offset) {
     const TradingEvent& event = effects_.events[event_indexes_[offset]].event;
@@ -38,9 +46,14 @@ ListPage ListPageMaker::make_page(exchange::AccountIndex index, bool is_schedule
     if (const auto* accepted = std::get_if<OrderAcceptedEvent>(&event); accepted && !accepted->order.is_attached)
       accepted_ids.push_back(accepted->order.client_order_id);
   }
-  std::ranges::sort(page.changed_ids);
-  page.changed_ids.erase(std::ranges::unique(page.changed_ids).begin(), page.changed_ids.end());
+  sort_distinct_ids(page.changed_ids);
   page.open_orders = exchange.find_open_orders(index, page.changed_ids);
+  // A bulk cancel need not update its account, so this covers every block since the previous update. No open order has
+  // one of these ids.
+  if (const auto ids = exchange.list_deferred_cancels(index, base_height.value); !ids.empty()) {
+    page.changed_ids.insert(page.changed_ids.end(), ids.begin(), ids.end());
+    sort_distinct_ids(page.changed_ids);
+  }
   std::ranges::sort(accepted_ids);
   for (const ClientOrderId id : accepted_ids) append_id_run(page.used_id_runs, {id, id});
   return page;

@@ -7,6 +7,11 @@
 
 namespace tuvalo::execution {
 
+// The open orders and the runs of used ids that a complete page of the account lists.
+inline size_t count_list_entries(const exchange::Exchange& exchange, exchange::AccountIndex index) {
+  return exchange.get_open_order_count(index) + exchange.get_used_id_run_count(index);
+}
+
 class ListPageMaker {
  public:
   // Call it after the block of `effects` has been applied. Both must outlive the object.

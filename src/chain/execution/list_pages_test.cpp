@@ -168,6 +168,19 @@ TEST_F(ListPagesTest, OnlyTheFirstPageOfADeferredBulkCancelGrowsWithItsOrders) {
   }
 }
 
+TEST_F(ListPagesTest, LongListsAreMadeInSeparateTasks) {
+  const auto count_tasks = [&] {
+    chain.run_block();
+    State state = decode<State>(encode(chain.state)).value();
+    chain.run_block();
+    return state.apply(open_block(chain.blocks.back(), state.get_cursor(), chain.keys, chain.pool).value())
+        .state_views->buffers.size();
+  };
+  EXPECT_EQ(count_tasks(), 1);
+  for (size_t index = 0; index < traders.size(); ++index) place_distant_orders(index, 0, 5'000);
+  EXPECT_EQ(count_tasks(), 2);
+}
+
 TEST_F(ListPagesTest, KnownIssueC68OneBlockListsAllOrdersOfItsScheduledAccounts) {
   constexpr size_t max_listed_count = exchange::bulk_cancels_per_block;
   place_distant_orders(0, 0, 2 * max_listed_count);

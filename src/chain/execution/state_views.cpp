@@ -14,6 +14,7 @@ namespace {
 
 // Task sizes of roughly 100 to 400 µs.
 constexpr size_t task_account_count = 128;
+constexpr size_t task_listed_count = 4096;  // Of open orders and runs of used ids. One account can exceed it.
 constexpr size_t task_dummy_count = 2048;
 constexpr size_t prefetch_account_count = 16;
 constexpr size_t reserved_view_bytes = 256;
@@ -32,17 +33,22 @@ SlotSet find_due_slots(uint64_t previous_time_ms, uint64_t time_ms) {
   return slots;
 }
 
-std::vector<AccountIndex> select_accounts(const AccountTable& accounts, const SlotSet& due_slots,
-                                          const Effects& effects) {
+struct SelectedAccounts {
+  std::vector<AccountIndex> indexes;
+  size_t slot_account_count = 0;  // The first of `indexes` were selected by their slots, and the rest by their updates.
+};
+
+SelectedAccounts select_accounts(const AccountTable& accounts, const SlotSet& due_slots, const Effects& effects) {
   const SlotSet slots = accounts.get_count() <= min_heartbeat_leaf_count ? ~SlotSet() : due_slots;
   std::vector<AccountIndex> indexes;
   for (size_t slot = 0; slot < slots.size(); ++slot) {
     if (slots[slot]) std::ranges::copy(accounts.get_slot_accounts(slot), std::back_inserter(indexes));
   }
+  const size_t slot_account_count = indexes.size();
   for (const TouchedAccount& touched : effects.accounts) {
     if (touched.index && !slots[accounts[*touched.index].heartbeat_slot]) indexes.push_back(*touched.index);
   }
-  return indexes;
+  return {std::move(indexes), slot_account_count};
 }
 
 // A path shows the leaf count. It follows from the block's time, the leaf count of the update tree and a power of two,
@@ -51,6 +57,21 @@ size_t compute_leaf_count(size_t account_count, const SlotSet& due_slots, size_t
   const size_t share = std::bit_ceil(account_count + account_count / 4) * due_slots.count() / heartbeat_slot_count;
   const size_t padded_count = std::max(share, min_heartbeat_leaf_count) + update_leaf_count;
   return real_count <= padded_count ? padded_count : std::bit_ceil(real_count);
+}
+
+// Returns where each task starts in `selected.indexes`, then their end. Long lists go to different tasks, and so to
+// different threads. Only a scheduled heartbeat lists them.
+std::vector<size_t> split_into_tasks(const StateData& state, const SelectedAccounts& selected) {
+  const auto& [indexes, slot_account_count] = selected;
+  std::vector<size_t> starts{0};
+  size_t listed_count = 0;
+  for (size_t end = 1; end <= indexes.size(); ++end) {
+    if (end <= slot_account_count) listed_count += count_list_entries(state.exchange, indexes[end - 1]);
+    if (end - starts.back() < task_account_count && listed_count < task_listed_count && end < indexes.size()) continue;
+    starts.push_back(end);
+    listed_count = 0;
+  }
+  return starts;
 }
 
 // Sets the salts and the hashes of `entries`, which have their encodings.
@@ -126,19 +147,21 @@ std::shared_ptr<const StateViews> collect_state_views(const StateData& state, co
   const crypto::EpochSecret& secret = effects.block->key->get_secret();
   const uint64_t height = state.cursor.height.value;
   const SlotSet due_slots = find_due_slots(previous_time_ms, state.time_ms);
-  const std::vector<AccountIndex> indexes = select_accounts(state.accounts, due_slots, effects);
+  const SelectedAccounts selected = select_accounts(state.accounts, due_slots, effects);
+  const std::vector<AccountIndex>& indexes = selected.indexes;
+  const std::vector<size_t> task_starts = split_into_tasks(state, selected);
   const size_t leaf_count =
       compute_leaf_count(state.accounts.get_count(), due_slots, compute_update_leaf_count(effects), indexes.size());
   views->entries.resize(indexes.size());
-  views->buffers.resize((indexes.size() + task_account_count - 1) / task_account_count);
+  views->buffers.resize(task_starts.size() - 1);
   views->dummy_leaves.resize(leaf_count - indexes.size());
 
   const ListPageMaker pages(state, effects);
   const size_t dummy_task_count = (views->dummy_leaves.size() + task_dummy_count - 1) / task_dummy_count;
   pool.run_for_each(views->buffers.size() + dummy_task_count, 1, [&](size_t task) {
     if (task < views->buffers.size()) {
-      const size_t begin = task * task_account_count;
-      const size_t count = std::min(task_account_count, indexes.size() - begin);
+      const size_t begin = task_starts[task];
+      const size_t count = task_starts[task + 1] - begin;
       views->buffers[task] = make_entries(state, secret, due_slots, pages, std::span(indexes).subspan(begin, count),
                                           std::span(views->entries).subspan(begin, count));
       return;
