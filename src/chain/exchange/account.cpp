@@ -10,12 +10,13 @@ constexpr auto is_erasable = [](const Position& position) { return position.is_e
 
 void Positions::build_keys() {
   if (positions_.size() <= max_searched_count) {
-    keys_.resize(positions_.size());
-    std::ranges::transform(positions_, keys_.begin(), &Position::market);
+    indexes_.clear();
+    markets_ = no_markets;
+    std::ranges::transform(positions_, markets_.begin(), &Position::market);
     return;
   }
-  keys_.assign(positions_.back().market + 1, no_position);
-  for (size_t index = 0; index < positions_.size(); ++index) keys_[positions_[index].market] = index;
+  indexes_.assign(positions_.back().market + 1, no_position);
+  for (size_t index = 0; index < positions_.size(); ++index) indexes_[positions_[index].market] = index;
 }
 
 void Positions::release_memory() {
@@ -23,7 +24,7 @@ void Positions::release_memory() {
   build_keys();
   if (positions_.capacity() <= 2 * positions_.size() + 2) return;
   positions_.shrink_to_fit();
-  keys_.shrink_to_fit();
+  indexes_.shrink_to_fit();
 }
 
 Position& Positions::add(MarketId market) {

@@ -81,11 +81,10 @@ class Positions {
   auto end() const { return positions_.end(); }
 
   const Position* find(MarketId market) const {
-    if (positions_.size() > max_searched_count) {
-      return market < keys_.size() && keys_[market] != no_position ? &positions_[keys_[market]] : nullptr;
-    }
-    const size_t index = search_keys(market);
-    return index < keys_.size() && keys_[index] == market ? &positions_[index] : nullptr;
+    if (!indexes_.empty())
+      return market < indexes_.size() && indexes_[market] != no_position ? &positions_[indexes_[market]] : nullptr;
+    const size_t index = search_markets(market);
+    return index < max_searched_count ? &positions_[index] : nullptr;
   }
   Position* find(MarketId market) { return const_cast<Position*>(std::as_const(*this).find(market)); }
   size_t get_count() const { return positions_.size(); }
@@ -103,19 +102,28 @@ class Positions {
   static constexpr size_t max_searched_count = 8;
   static constexpr uint16_t no_position = UINT16_MAX;
 
-  size_t search_keys(MarketId market) const {
-    size_t index = 0;
-    for (size_t count = keys_.size(); count > 0; count /= 2) {
-      index += static_cast<size_t>(keys_[index + count / 2] < market) * (count - count / 2);
-    }
-    return index;
+  static constexpr std::array<uint16_t, max_searched_count> no_markets{
+      no_position, no_position, no_position, no_position, no_position, no_position, no_position, no_position};
+
+  // Returns the index of `market` in `markets_`, or `max_searched_count`. It compares four elements in each word.
+  size_t search_markets(MarketId market) const {
+    static_assert(std::endian::native == std::endian::little);
+    constexpr uint64_t ones = 0x0001'0001'0001'0001;
+    const auto find_matches = [&](uint64_t word) {
+      const uint64_t difference = word ^ market * ones;
+      return (difference - ones) & ~difference & ones << 15;
+    };
+    const auto [low, high] = std::bit_cast<std::array<uint64_t, 2>>(markets_);
+    if (const uint64_t matches = find_matches(low); matches != 0) return std::countr_zero(matches) / 16;
+    return max_searched_count / 2 + std::countr_zero(find_matches(high)) / 16;
   }
   Position& add(MarketId market);
   void build_keys();
 
   std::vector<Position> positions_;  // Ascending by market.
-  // The market of each position. With more than `max_searched_count` positions, each market's index in `positions_`.
-  boost::container::small_vector<uint16_t, max_searched_count> keys_;
+  // The market of each position, then `no_position`. Unused with more than `max_searched_count` positions.
+  std::array<uint16_t, max_searched_count> markets_ = no_markets;
+  std::vector<uint16_t> indexes_;  // With more positions, each market's index in `positions_`. Otherwise empty.
 };
 
 // What one account has cost and done in one block. Not encoded.

@@ -29,7 +29,10 @@ constexpr Wide divide_down(Wide dividend, Wide divisor) {
 constexpr Wide divide_up(Wide dividend, Wide divisor) { return divide_down(dividend + divisor - 1, divisor); }
 
 constexpr int64_t clamp_to(Wide value, int64_t low, int64_t high) {
-  return static_cast<int64_t>(std::clamp<Wide>(value, low, high));
+  const auto narrow = static_cast<int64_t>(value);
+  if (narrow != value) [[unlikely]]
+    return value < 0 ? low : high;
+  return std::clamp(narrow, low, high);
 }
 
 constexpr protocol::Money saturate_money(Wide value) { return protocol::Money(clamp_to(value, -INT64_MAX, INT64_MAX)); }

@@ -154,7 +154,7 @@ void detach_all_cancelled_orders(State& state) {
   const auto get_list_key = [](const Order& order) {
     return std::pair(uint64_t{order.account} << 32 | order.market, order.generation << 1 | (order.reduce_only ? 1 : 0));
   };
-  boost::unordered_flat_set<std::pair<uint64_t, int>> list_keys;
+  boost::unordered_flat_set<std::pair<uint64_t, uint32_t>> list_keys;
   for (const auto& [account, lists] : state.cancelled_orders) {
     for (const CancelledList& list : lists) {
       // A list from a snapshot is detached, and its generation may be that of an open one.
@@ -216,7 +216,7 @@ void remove_cancelled_orders(State& state) {
   for (auto entry = accounts.lower_bound(state.next_removal_account); budget > 0 && !accounts.empty();) {
     if (entry == accounts.end()) entry = accounts.begin();
     if (const auto next = std::next(entry); next != accounts.end()) {
-      prefetch_objects(std::span(&std::as_const(state).accounts[next->first], 1));
+      prefetch_object(state.accounts[next->first]);
       prefetch_objects(std::span<const CancelledList>(
           next->second.data(), std::min<size_t>(next->second.size(), deferred_cancels_per_turn)));
     }

@@ -79,13 +79,9 @@ bool has_expired_switch(const State& state, AccountIndex account, MarketId marke
                              [&](const ArmedSwitch& armed) { return armed.deadline_ms <= state.time_ms; });
 }
 
-TradingResult check_switches(const State& state, AccountIndex account, MarketId market, bool is_protective) {
-  const bool has_fired = !state.fired_switches.empty() &&
-                         has_covering_switch(state.fired_switches, account, market, is_protective,
-                                             [&](const FiredSwitch& fired) { return is_recent(state, fired); });
-  return has_fired || has_expired_switch(state, account, market, is_protective)
-             ? refuse(TradingRefusal::dead_man_switch_fired)
-             : TradingResult();
+bool has_fired_switch(const State& state, AccountIndex account, MarketId market, bool is_protective) {
+  return has_covering_switch(state.fired_switches, account, market, is_protective,
+                             [&](const FiredSwitch& fired) { return is_recent(state, fired); });
 }
 
 }  // namespace tuvalo::exchange

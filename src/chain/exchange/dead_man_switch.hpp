@@ -15,9 +15,17 @@ void fire_dead_man_switches(State& state);
 // For a protective order, only a switch with the scope `all` counts.
 bool has_expired_switch(const State& state, AccountIndex account, MarketId market, bool is_protective = false);
 
+// Whether a switch that covers `market` fired after an order that can still arrive was signed.
+bool has_fired_switch(const State& state, AccountIndex account, MarketId market, bool is_protective);
+
 // Refuses every order and every change that could trade while a switch that covers `market` has expired or just fired.
-[[nodiscard]] TradingResult check_switches(const State& state, AccountIndex account, MarketId market,
-                                           bool is_protective = false);
+[[nodiscard]] inline TradingResult check_switches(const State& state, AccountIndex account, MarketId market,
+                                                  bool is_protective = false) {
+  if ((!state.fired_switches.empty() && has_fired_switch(state, account, market, is_protective)) ||
+      (!state.dead_man_queue.empty() && has_expired_switch(state, account, market, is_protective)))
+    return refuse(TradingRefusal::dead_man_switch_fired);
+  return {};
+}
 
 int64_t count_switches(const State& state, AccountIndex account);
 

@@ -117,8 +117,7 @@ class Deleverager {
     const std::vector<ScoredAccount>& heap = ranking_.heap;
     if (heap.size() < 3) return;
     prefetch_positions(state_.accounts[heap[0].account], market_.id);
-    for (const size_t child : {1, 2})
-      prefetch_objects(std::span(&std::as_const(state_).accounts[heap[child].account], 1));
+    for (const size_t child : {1, 2}) prefetch_object(state_.accounts[heap[child].account]);
   }
 
   State& state_;

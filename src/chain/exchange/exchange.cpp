@@ -37,10 +37,10 @@ TradingResult add_net_deposit(State& state, Money amount) {
 }
 
 [[gnu::always_inline]] inline void charge_actions(State& state, Account& owner, uint32_t action_count) {
-  BlockWork& work = state.get_block_work(owner);
-  // The first action of a block values the account's positions.
-  work.total += action_count + (work.total == 0 ? owner.open_position_count / positions_per_work_unit : 0);
   record_free_margin(state, owner);
+  // The first action of a block values the account's positions.
+  const uint32_t valuation_work = owner.open_position_count / positions_per_work_unit;
+  owner.work.total += action_count + static_cast<uint32_t>(owner.work.total == 0) * valuation_work;
 }
 
 void set_height(State& state, uint64_t height) {
@@ -223,9 +223,7 @@ void Exchange::prefetch_views(std::span<const AccountIndex> accounts) const {
   exchange::prefetch_views(*state_, accounts);
 }
 
-void Exchange::prefetch_account(AccountIndex account) const {
-  prefetch_objects(std::span<const Account>(&state_->accounts[account], 1));
-}
+void Exchange::prefetch_account(AccountIndex account) const { prefetch_object(state_->accounts[account]); }
 
 Money Exchange::take_collected_fees() {
   Treasury& treasury = state_->treasury;

@@ -12,12 +12,17 @@ void queue_id_compaction(State& state, AccountIndex index);
 // Queues the account, or compacts it at once if it has reached `max_id_runs` while it waited.
 void handle_id_growth(State& state, AccountIndex index);
 
-inline void add_used_id(State& state, AccountIndex index, ClientOrderId id) {
+// Requires a valid `lookup` of an unused id.
+inline void add_used_id(State& state, AccountIndex index, const IdLookup& lookup) {
   Account& account = state.accounts[index];
   account.used_ids.count_insert(state.height / recent_period_blocks, max_scattered_ids);
-  account.used_ids.insert(id);
+  account.used_ids.insert(lookup);
   state.budget.id_work += id_work_per_order;
   if (account.used_ids.get_run_count() >= account.id_run_threshold) handle_id_growth(state, index);
+}
+
+inline void add_used_id(State& state, AccountIndex index, ClientOrderId id) {
+  add_used_id(state, index, state.accounts[index].used_ids.find_id(id));
 }
 
 // Oldest first. The last compaction may exceed the budget.

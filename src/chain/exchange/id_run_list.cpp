@@ -4,38 +4,37 @@ namespace tuvalo::exchange {
 
 IdRunList::IdRunList(const IdRunList& other) : count_(other.count_) {
   chunks_.reserve(other.chunks_.size());
-  for (const auto& [last, size, runs] : other.chunks_) chunks_.push_back({last, size, std::make_unique<Runs>(*runs)});
+  for (const auto& [last, permutation, size, long_run_slots, slots] : other.chunks_)
+    chunks_.push_back({last, permutation, size, long_run_slots, std::make_unique<Slots>(*slots)});
 }
 
-void IdRunList::split_chunk(size_t index) {
-  constexpr size_t half_size = chunk_capacity / 2;
-  Chunk& chunk = chunks_[index];
-  Chunk upper{chunk.last, half_size};
-  std::swap_ranges(chunk.runs->begin() + half_size, chunk.runs->end(), upper.runs->begin());
-  chunk.size = half_size;
-  chunk.last = (*chunk.runs)[half_size - 1].last;
-  chunks_.insert(chunks_.begin() + static_cast<ptrdiff_t>(index) + 1, std::move(upper));
+void IdRunList::Chunk::erase_run(uint32_t run_index) {
+  const uint32_t shift = run_index * slot_bits;
+  const uint64_t slot = get_slot(run_index);
+  slots->last_ids[slot] = free_slot_id;
+  const uint64_t later_slots = permutation >> shift >> slot_bits;
+  permutation = (permutation & ~(UINT64_MAX << shift)) | later_slots << shift | slot << (64 - slot_bits);
+  last = get_last_id(--size - 1);
 }
 
-void IdRunList::insert_run(Cursor cursor, const IdRun& run) {
-  if (is_end(cursor)) return append_run(run);
-  if (chunks_[cursor.chunk_index].size == chunk_capacity) {
-    split_chunk(cursor.chunk_index);
-    cursor = {cursor.chunk_index + cursor.run_index / (chunk_capacity / 2), cursor.run_index % (chunk_capacity / 2)};
-  }
+IdRunList::Cursor IdRunList::split_chunk(Cursor cursor) {
+  constexpr uint32_t half_size = chunk_capacity / 2;
   Chunk& chunk = chunks_[cursor.chunk_index];
-  IdRun* const runs = chunk.runs->data();
-  std::copy_backward(runs + cursor.run_index, runs + chunk.size, runs + chunk.size + 1);
-  runs[cursor.run_index] = run;
-  ++chunk.size;
-  ++count_;
+  Chunk upper{.last = chunk.last, .size = half_size};
+#pragma GCC unroll 8
+  for (uint32_t run_index = 0; run_index < half_size; ++run_index) {
+    upper.set_run(run_index, chunk.get_run(half_size + run_index));
+    chunk.slots->last_ids[chunk.get_slot(half_size + run_index)] = free_slot_id;
+  }
+  chunk.size = half_size;
+  chunk.last = chunk.get_last_id(half_size - 1);
+  chunks_.insert(chunks_.begin() + cursor.chunk_index + 1, std::move(upper));
+  return {cursor.chunk_index + cursor.run_index / half_size, cursor.run_index % half_size};
 }
 
 void IdRunList::append_run(const IdRun& run) {
   if (chunks_.empty() || chunks_.back().size == chunk_capacity) chunks_.emplace_back();
-  Chunk& chunk = chunks_.back();
-  (*chunk.runs)[chunk.size++] = run;
-  chunk.last = run.last;
+  chunks_.back().insert_run(chunks_.back().size, run);
   ++count_;
 }
 
@@ -43,13 +42,10 @@ IdRunList::Cursor IdRunList::erase_run(Cursor cursor) {
   --count_;
   Chunk& chunk = chunks_[cursor.chunk_index];
   if (chunk.size == 1) {
-    chunks_.erase(chunks_.begin() + static_cast<ptrdiff_t>(cursor.chunk_index));
+    chunks_.erase(chunks_.begin() + cursor.chunk_index);
     return cursor;
   }
-  IdRun* const runs = chunk.runs->data();
-  std::copy(runs + cursor.run_index + 1, runs + chunk.size, runs + cursor.run_index);
-  runs[--chunk.size] = spare_run;
-  chunk.last = runs[chunk.size - 1].last;
+  chunk.erase_run(cursor.run_index);
   return cursor.run_index < chunk.size ? cursor : Cursor{cursor.chunk_index + 1};
 }
 

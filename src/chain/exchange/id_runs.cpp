@@ -126,7 +126,16 @@ int64_t compact_unhashed_runs(IdRuns& runs, std::vector<IdSeries>& series, IdRun
   return builder.get_work();
 }
 
+size_t get_max_hashed_count(IdRunLimits limits) { return limits.hashed_run_count + limits.hashed_run_count / 4; }
+
 }  // namespace
+
+size_t compute_next_run_count(size_t unhashed_count, size_t hashed_count, IdRunLimits limits) {
+  const size_t count = unhashed_count + hashed_count;
+  const size_t spare_count = std::min(get_max_hashed_count(limits) + 1 - hashed_count,
+                                      limits.run_count + 1 - std::min(unhashed_count, limits.run_count));
+  return count + std::max({min_id_run_growth, hashed_count / 8, std::min(count, spare_count)});
+}
 
 uint64_t find_last_old_insert(const IdRuns& runs, size_t kept_count) {
   std::vector<uint64_t> inserts(runs.size());
@@ -143,8 +152,7 @@ IdCompaction compact_id_runs(IdRuns& runs, std::vector<IdSeries>& series, IdRunL
       std::ranges::lower_bound(first_hashed, runs.end(), 2 * forgotten_ids_marker, {}, &IdRun::last);
   IdRuns hashed(first_hashed, hashed_end);
   runs.erase(first_hashed, hashed_end);
-  const size_t max_hashed_count = limits.hashed_run_count + limits.hashed_run_count / 4;
-  result.has_forgotten = hashed.size() > max_hashed_count;
+  result.has_forgotten = hashed.size() > get_max_hashed_count(limits);
   if (result.has_forgotten) {
     // One of the runs may be `forgotten_ids_marker`.
     const uint64_t last_old_insert = find_last_old_insert(hashed, limits.hashed_run_count + 1);
@@ -152,10 +160,7 @@ IdCompaction compact_id_runs(IdRuns& runs, std::vector<IdSeries>& series, IdRunL
   }
   result.work += compact_unhashed_runs(runs, series, limits);
 
-  const size_t count = runs.size() + hashed.size();
-  const size_t spare_count =
-      std::min(max_hashed_count + 1 - hashed.size(), limits.run_count + 1 - std::min(runs.size(), limits.run_count));
-  result.next_run_count = count + std::max({min_id_run_growth, hashed.size() / 8, std::min(count, spare_count)});
+  result.next_run_count = compute_next_run_count(runs.size(), hashed.size(), limits);
   runs.insert(std::ranges::lower_bound(runs, forgotten_ids_marker, {}, &IdRun::first), hashed.begin(), hashed.end());
   return result;
 }

@@ -54,6 +54,9 @@ struct IdCompaction {
 // Forgets the oldest runs of the hashed range. Of the others, it moves old ones to `series` or closes old gaps.
 IdCompaction compact_id_runs(IdRuns& runs, std::vector<IdSeries>& series, IdRunLimits limits);
 
+// IdCompaction::next_run_count after a compaction that kept these numbers of runs.
+size_t compute_next_run_count(size_t unhashed_count, size_t hashed_count, IdRunLimits limits);
+
 // The highest `last_insert` outside the `kept_count` most recently extended of `runs`, which must have more.
 uint64_t find_last_old_insert(const IdRuns& runs, size_t kept_count);
 

@@ -112,6 +112,11 @@ Margins compute_cross_margins(const State& state, const Account& account) {
   return margins;
 }
 
+void update_cross_margins(const State& state, Account& account) {
+  account.cross = compute_cross_margins(state, account);
+  account.valuation_epoch = state.valuation_epoch;
+}
+
 int64_t compute_bankruptcy_price(const Market& market, const Position& position, const Margins& group,
                                  int64_t kept_profit_limit) {
   const Wide spendable = std::max<Wide>(group.equity - group.get_floor(kept_profit_limit), 0);

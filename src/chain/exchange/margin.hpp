@@ -59,11 +59,10 @@ Margins compute_position_margins(const Market& market, const Position& position)
 Margins compute_cross_share(const Market& market, const Position& position);
 Margins compute_cross_margins(const State& state, const Account& account);
 
+void update_cross_margins(const State& state, Account& account);
+
 inline Margins& get_cross_margins(const State& state, Account& account) {
-  if (account.valuation_epoch != state.valuation_epoch) {
-    account.cross = compute_cross_margins(state, account);
-    account.valuation_epoch = state.valuation_epoch;
-  }
+  if (account.valuation_epoch != state.valuation_epoch) update_cross_margins(state, account);
   return account.cross;
 }
 
@@ -74,8 +73,9 @@ inline int64_t get_free_margin(const State& state, Account& account) {
 
 // Call it before anything that can raise the free margin of `account` between two actions of a block.
 inline void record_free_margin(const State& state, Account& account) {
+  const int64_t free_margin = get_free_margin(state, account);
   int64_t& lowest = state.get_block_work(account).lowest_free_margin;
-  lowest = std::min(lowest, get_free_margin(state, account));
+  lowest = std::min(lowest, free_margin);
 }
 
 // The margins of the group that `position` belongs to.

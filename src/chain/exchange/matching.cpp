@@ -250,7 +250,7 @@ std::optional<CancelReason> match(State& state, Market& market, Taker& taker) {
   return std::nullopt;
 }
 
-TradingResult check_post_only(State& state, const Market& market, const Taker& taker) {
+TradingResult check_post_only(State& state, const Market& market, Taker taker) {
   Account& account = state.accounts[taker.account];
   const int64_t step_limit = compute_step_limit(state, account, StepKind::fill_or_kill_check);
   int64_t step_count = 0;

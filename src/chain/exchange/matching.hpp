@@ -51,7 +51,7 @@ std::optional<CancelReason> match(State& state, Market& market, Taker& taker);
 
 // Refuses if `taker` would meet an order whose terms allow a fill. The others are cancelled at the end of the block if
 // they still cross. It changes nothing but the block's budget.
-[[nodiscard]] TradingResult check_post_only(State& state, const Market& market, const Taker& taker);
+[[nodiscard]] TradingResult check_post_only(State& state, const Market& market, Taker taker);
 
 // Refuses unless match() would fill all of `taker`. It changes nothing but the block's budget.
 [[nodiscard]] TradingResult check_fill_or_kill(State& state, const Market& market, Taker taker);

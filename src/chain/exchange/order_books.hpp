@@ -59,13 +59,13 @@ struct alignas(64) Order {
   AccountIndex account = 0;
   MarketId market = 0;
   Side side = Side::buy;
-  bool reduce_only = false;
+  bool reduce_only : 1 = false;
   bool post_only : 1 = false;
   bool is_pegged : 1 = false;
   bool has_terms : 1 = false;  // It has an entry in State::order_terms.
 
-  uint32_t generation : generation_bits = 0;  // That of its OrderList when it was inserted.
-  uint32_t page = no_index;                   // `no_index` while the order is detached from its price level.
+  uint32_t generation = 0;   // That of its OrderList when it was inserted.
+  uint32_t page = no_index;  // `no_index` while the order is detached from its price level.
   OrderIndex previous_in_level = no_index;
   OrderIndex next_in_level = no_index;
   OrderIndex previous_in_position = no_index;
@@ -421,8 +421,11 @@ inline void OrderBooks::unlink(OrderIndex index, OrderList& list) {
 }
 
 inline OrderIndex OrderBooks::insert_detached(const Order& order, OrderList& list) {
-  const OrderIndex index = orders_.add(order);
-  orders_[index].generation = list.generation;
+  const OrderIndex index = orders_.allocate();
+  // Field by field, because a copy of the whole would wait for the narrower stores that have just built `order`.
+  new (&orders_[index]) Order{order.client_order_id, order.price,     order.size,      order.filled_size,
+                              order.account,         order.market,    order.side,      order.reduce_only,
+                              order.post_only,       order.is_pegged, order.has_terms, list.generation};
   link(index, list);
   const size_t hash = compute_hash({order.account, order.client_order_id});
   shards_[get_shard(hash)].insert(static_cast<uint32_t>(hash), index);

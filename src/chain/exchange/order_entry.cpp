@@ -320,8 +320,8 @@ const TriggerOrder* find_trigger_order(const State& state, const OrderKey& key) 
   state.blocked_id_queue.push_back({key, state.height});
 }
 
-IdStatus get_id_status(const Account& account, ClientOrderId id, bool keeps_hashed_ids) {
-  const IdStatus status = account.used_ids.get_status(id);
+IdStatus get_id_status(const Account& account, const IdLookup& lookup, bool keeps_hashed_ids) {
+  const auto [id, status, cursor] = lookup;
   if (!protocol::is_hashed_id(id)) return status;
   if (id == forgotten_ids_marker) return IdStatus::uncertain;
   const bool may_be_forgotten =
@@ -353,12 +353,13 @@ TradingResult check_trailing_fields(const Market& market, const PlaceOrder& orde
 }
 
 // Leaves the id unused, so an order that only rests can be removed again without a trace.
-TradingResult enter_order(State& state, AccountIndex account, const PlaceOrder& action, bool keeps_hashed_ids) {
+TradingResult enter_order(State& state, AccountIndex account, const PlaceOrder& action, const IdLookup& lookup,
+                          bool keeps_hashed_ids) {
   TUVALO_TRY(check_order_fields(state, action));
   if (action.is_attached) return refuse(TradingRefusal::invalid_order_type);
   Account& owner = state.accounts[account];
   const OrderKey key{account, action.client_order_id};
-  const IdStatus status = get_id_status(owner, action.client_order_id, keeps_hashed_ids);
+  const IdStatus status = get_id_status(owner, lookup, keeps_hashed_ids);
   // An order can stay open after its id was forgotten.
   if (status == IdStatus::used || state.books.find_order(key) != no_index ||
       find_trigger_order(state, key) != nullptr) {
@@ -394,11 +395,13 @@ TradingResult check_order_fields(const State& state, const PlaceOrder& order) {
   return order.trigger_price.value == 0 ? TradingResult() : refuse(TradingRefusal::invalid_order_type);
 }
 
-// Flattening keeps the entry and each check's result in registers (journal/decisions/exchange-speed.md).
-[[gnu::flatten]] TradingResult apply_action(State& state, AccountIndex account, const PlaceOrder& action,
-                                            bool keeps_hashed_ids) {
-  TUVALO_TRY(enter_order(state, account, action, keeps_hashed_ids));
-  add_used_id(state, account, action.client_order_id);
+// Flattening keeps the entry and each check's result in registers. Without `hot`, GCC takes the code after so many
+// early returns for cold, and optimizes it for size (journal/decisions/exchange-speed.md).
+[[gnu::flatten, gnu::hot]] TradingResult apply_action(State& state, AccountIndex account, const PlaceOrder& action,
+                                                      bool keeps_hashed_ids) {
+  const IdLookup lookup = state.accounts[account].used_ids.find_id(action.client_order_id);
+  TUVALO_TRY(enter_order(state, account, action, lookup, keeps_hashed_ids));
+  add_used_id(state, account, lookup);
   // Each order adds its own removal to the budget, so removal keeps up with any rate of placement.
   ++state.budget.bulk_cancels;
   return {};
@@ -406,12 +409,14 @@ TradingResult check_order_fields(const State& state, const PlaceOrder& order) {
 
 Result<void, PlacementFailure> place_all_or_none(State& state, AccountIndex account, std::span<const PlaceOrder> orders,
                                                  bool keeps_hashed_ids) {
+  const Account& owner = state.accounts[account];
   const size_t event_count = state.events.size();
   for (size_t index = 0; index < orders.size(); ++index) {
     const PlaceOrder& order = orders[index];
     TUVALO_ASSERT(protocol::is_passive(order));
+    const IdLookup lookup = owner.used_ids.find_id(order.client_order_id);
     const TradingResult result = order.market < state.markets.size()
-                                     ? enter_order(state, account, order, keeps_hashed_ids)
+                                     ? enter_order(state, account, order, lookup, keeps_hashed_ids)
                                      : refuse(TradingRefusal::unknown_market);
     if (result) continue;
     for (const PlaceOrder& entered : orders.first(index))
@@ -419,7 +424,6 @@ Result<void, PlacementFailure> place_all_or_none(State& state, AccountIndex acco
     state.events.resize(event_count);
     return tl::unexpected(PlacementFailure{index, result.error()});
   }
-  const Account& owner = state.accounts[account];
   for (const PlaceOrder& order : orders) {
     // Adding an earlier id may have closed the gap that holds this one.
     if (!owner.used_ids.contains(order.client_order_id)) add_used_id(state, account, order.client_order_id);
@@ -435,7 +439,8 @@ OrderIndex find_open_order(const State& state, const OrderKey& key, MarketId mar
   return index;
 }
 
-[[gnu::flatten]] TradingResult apply_action(State& state, AccountIndex account, const protocol::ModifyOrder& action) {
+[[gnu::flatten, gnu::hot]] TradingResult apply_action(State& state, AccountIndex account,
+                                                      const protocol::ModifyOrder& action) {
   const OrderKey key{account, action.client_order_id};
   const OrderIndex index = find_open_order(state, key, action.market);
   if (index == no_index) return refuse(TradingRefusal::unknown_order);
@@ -485,7 +490,8 @@ TradingResult apply_action(State& state, AccountIndex account, const protocol::A
   return {};
 }
 
-[[gnu::flatten]] TradingResult apply_action(State& state, AccountIndex account, const protocol::CancelOrder& action) {
+[[gnu::flatten, gnu::hot]] TradingResult apply_action(State& state, AccountIndex account,
+                                                      const protocol::CancelOrder& action) {
   const OrderKey key{account, action.client_order_id};
   if (const OrderIndex index = state.books.find_order(key); index != no_index) {
     const Order& order = state.books[index];

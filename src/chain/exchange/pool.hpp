@@ -2,7 +2,9 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <cstdint>
+#include <memory>
 #include <span>
 #include <vector>
 
@@ -16,9 +18,18 @@ inline void prefetch_line(const void* address) {
   asm volatile("");
 }
 
+inline constexpr size_t cache_line_bytes = 64;
+
+template <class T>
+void prefetch_object(const T& object) {
+  const auto* bytes = reinterpret_cast<const std::byte*>(&object);
+#pragma GCC unroll 8
+  for (size_t offset = 0; offset < sizeof(T); offset += cache_line_bytes) prefetch_line(bytes + offset);
+  if (alignof(T) < cache_line_bytes) prefetch_line(bytes + sizeof(T) - 1);
+}
+
 template <class T>
 void prefetch_objects(std::span<const T> objects) {
-  constexpr size_t cache_line_bytes = 64;
   const auto bytes = std::as_bytes(objects);
   for (size_t offset = 0; offset < bytes.size(); offset += cache_line_bytes) prefetch_line(&bytes[offset]);
   if (!bytes.empty()) prefetch_line(&bytes.back());
@@ -27,10 +38,20 @@ void prefetch_objects(std::span<const T> objects) {
 template <class T>
 class Pool {
  public:
-  T& operator[](uint32_t index) { return chunks_[index / chunk_size][index % chunk_size]; }
-  const T& operator[](uint32_t index) const { return chunks_[index / chunk_size][index % chunk_size]; }
+  Pool() = default;
+  Pool(const Pool& other) : free_indexes_(other.free_indexes_), count_(other.count_), end_(other.end_) {
+    chunks_.reserve(other.chunks_.size());
+    for (const auto& chunk : other.chunks_) chunks_.push_back(std::make_unique<Chunk>(*chunk));
+  }
+  Pool(Pool&& other) noexcept = default;
+  Pool& operator=(const Pool& other) { return *this = Pool(other); }
+  Pool& operator=(Pool&& other) noexcept = default;
+  ~Pool() = default;
 
-  uint32_t get_count() const { return end_ - static_cast<uint32_t>(free_indexes_.size()); }
+  T& operator[](uint32_t index) { return (*chunks_[index / chunk_size])[index % chunk_size]; }
+  const T& operator[](uint32_t index) const { return (*chunks_[index / chunk_size])[index % chunk_size]; }
+
+  uint32_t get_count() const { return count_; }
 
   // Every index below it was allocated, and may have been released.
   uint32_t get_end_index() const { return end_; }
@@ -38,8 +59,9 @@ class Pool {
   // Reuses the most recently released index, whose memory is the most likely to be cached, and leaves its value as it
   // was. Without releases the indexes count up from 0 and the values are default-constructed.
   uint32_t allocate() {
+    ++count_;
     if (free_indexes_.empty()) [[unlikely]] {
-      if (end_ % chunk_size == 0) chunks_.emplace_back(chunk_size);
+      if (end_ % chunk_size == 0) add_chunk();
       return end_++;
     }
     const uint32_t index = free_indexes_.back();
@@ -53,7 +75,10 @@ class Pool {
     return index;
   }
 
-  void release(uint32_t index) { free_indexes_.push_back(index); }
+  void release(uint32_t index) {
+    --count_;
+    free_indexes_.push_back(index);
+  }
 
   // Loads the released elements that the next `count` allocations return.
   void prefetch_free(size_t count) const {
@@ -63,9 +88,13 @@ class Pool {
 
  private:
   static constexpr uint32_t chunk_size = 256;
+  using Chunk = std::array<T, chunk_size>;
 
-  std::vector<std::vector<T>> chunks_;
+  [[gnu::noinline]] void add_chunk() { chunks_.push_back(std::make_unique<Chunk>()); }
+
+  std::vector<std::unique_ptr<Chunk>> chunks_;
   std::vector<uint32_t> free_indexes_;
+  uint32_t count_ = 0;
   uint32_t end_ = 0;
 };
 

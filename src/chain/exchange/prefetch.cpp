@@ -27,17 +27,21 @@ struct Removal {
 using Removals = boost::container::static_vector<Removal, prefetch_batch_size>;
 
 Placements prefetch_accounts(const State& state, std::span<const PendingAction> actions) {
-  Placements placements(prefetch_batch_size, boost::container::default_init);
+  std::array<const PendingAction*, prefetch_batch_size> selected;
   size_t count = 0;
-  for (const auto& [account, action] : actions) {
-    if (account >= state.accounts.get_count()) continue;
-    const Account* owner = &state.accounts[account];
-    prefetch_objects(std::span(owner, 1));
+  const uint32_t account_count = state.accounts.get_count();
+  for (const PendingAction& pending : actions) {
+    if (pending.account >= account_count) continue;
+    prefetch_object(state.accounts[pending.account]);
     // The kind of an action is unpredictable, so each is written and only a placement is kept.
-    placements[count] = {owner, std::get_if<protocol::PlaceOrder>(action)};
-    count += static_cast<size_t>(placements[count].order != nullptr);
+    selected[count] = &pending;
+    count += static_cast<size_t>(std::holds_alternative<protocol::PlaceOrder>(*pending.action));
   }
-  placements.resize(count);
+  Placements placements(count, boost::container::default_init);
+  for (size_t index = 0; index < count; ++index) {
+    const auto [account, action] = *selected[index];
+    placements[index] = {&state.accounts[account], std::get_if<protocol::PlaceOrder>(action)};
+  }
   return placements;
 }
 
@@ -104,7 +108,7 @@ void prefetch_positions(const Account& account, MarketId market) {
   if (positions.get_count() <= max_prefetched_positions) {
     prefetch_objects(std::span(positions.begin(), positions.end()));
   } else if (const Position* position = positions.find(market)) {
-    prefetch_objects(std::span(position, 1));
+    prefetch_object(*position);
   }
 }
 
@@ -113,7 +117,7 @@ void prefetch_views(const State& state, std::span<const AccountIndex> accounts) 
     const Positions& positions = state.accounts[account].positions;
     return std::span(positions.begin(), std::min<size_t>(positions.get_count(), max_prefetched_positions));
   };
-  for (const AccountIndex account : accounts) prefetch_objects(std::span<const Account>(&state.accounts[account], 1));
+  for (const AccountIndex account : accounts) prefetch_object(state.accounts[account]);
   for (const AccountIndex account : accounts) prefetch_objects(get_first_positions(account));
   for (const AccountIndex account : accounts) {
     for (const Position& position : get_first_positions(account)) {

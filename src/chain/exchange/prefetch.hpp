@@ -29,7 +29,7 @@ class AccountPrefetcher {
     size_t count = 0;
     for (; count < batch_size && next != end; ++next, ++count) {
       accounts[count] = &state_.accounts[std::invoke(get_account, *next)];
-      prefetch_objects(std::span(accounts[count], 1));
+      prefetch_object(*accounts[count]);
     }
     for (const Account* account : std::span(accounts).first(count)) prefetch_positions(*account, market_);
   }

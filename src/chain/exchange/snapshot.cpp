@@ -297,8 +297,8 @@ class StateDecoder {
   Order decode_order(MarketId market, Side side) {
     Order order{.market = market, .side = side};
     uint8_t flags = 0;
-    decoder_.read(order.client_order_id, order.price, order.size, order.filled_size, order.account, flags,
-                  order.reduce_only);
+    decoder_.read(order.client_order_id, order.price, order.size, order.filled_size, order.account, flags);
+    order.reduce_only = decoder_.read<bool>();
     check(flags <= (post_only_flag | terms_flag), "an order has an unknown flag");
     order.post_only = (flags & post_only_flag) != 0;
     order.has_terms = (flags & terms_flag) != 0;

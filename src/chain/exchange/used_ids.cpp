@@ -42,30 +42,35 @@ void UsedIds::push_run(const IdRun& run) {
   highest_run_ = run;
 }
 
-void UsedIds::add_run(protocol::ClientOrderId id) {
+[[gnu::flatten]] void UsedIds::add_run(protocol::ClientOrderId id, IdRunList::Cursor next) {
   IdRun run{id, id, insert_count_};
   if (!highest_run_ || id > highest_run_->last) {
     if (highest_run_ && highest_run_->last + 1 == id) return highest_run_->append_run(run);
     return push_run(run);
   }
   IdRunList& lower_runs = get_lower_ids().runs;
-  IdRunList::Cursor next = lower_runs.find_lower_bound(id == 0 ? 0 : id - 1);
-  if (!lower_runs.is_end(next) && lower_runs[next].first < id) {
-    IdRun previous = lower_runs[next];
+  if (!lower_runs.is_end(next) && lower_runs.get_first_id(next) < id) {
+    IdRun previous = lower_runs.get_run(next);
     previous.append_run(run);
     run = previous;
     next = lower_runs.erase_run(next);
   }
-  IdRun& next_run = lower_runs.is_end(next) ? *highest_run_ : lower_runs[next];
-  if (next_run.first == id + 1) {
-    run.append_run(next_run);
-    next_run = run;
+  const bool is_next_highest = lower_runs.is_end(next);
+  if ((is_next_highest ? highest_run_->first : lower_runs.get_first_id(next)) != id + 1)
+    return lower_runs.insert_run(next, run);
+  run.append_run(is_next_highest ? *highest_run_ : lower_runs.get_run(next));
+  if (is_next_highest) {
+    highest_run_ = run;
   } else {
-    lower_runs.insert_run(next, run);
+    lower_runs.replace_run(next, run);
   }
 }
 
 IdCompaction UsedIds::compact_runs(IdRunLimits limits) {
+  // compact_id_runs() would keep all of these runs, so they need not be loaded.
+  if (const size_t count = get_run_count();
+      count <= limits.skipped_gap_count && highest_run_ && highest_run_->last < forgotten_ids_marker)
+    return {static_cast<int64_t>(count), compute_next_run_count(count, 0, limits)};
   IdRuns runs;
   runs.reserve(get_run_count());
   visit_runs([&](const IdRun& run) { runs.push_back(run); });
@@ -74,7 +79,8 @@ IdCompaction UsedIds::compact_runs(IdRunLimits limits) {
   lower_->runs = {};
   highest_run_.reset();
   for (const IdRun& run : runs) push_run(run);
-  if (result.has_forgotten && !contains(forgotten_ids_marker)) add_run(forgotten_ids_marker);
+  if (const IdLookup marker = find_id(forgotten_ids_marker); result.has_forgotten && marker.status == IdStatus::unused)
+    add_run(marker.id, marker.cursor);
   return result;
 }
 

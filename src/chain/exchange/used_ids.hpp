@@ -12,6 +12,13 @@ namespace tuvalo::exchange {
 
 enum class IdStatus : uint8_t { unused, used, uncertain };
 
+// Any change of the UsedIds that returned it invalidates it.
+struct IdLookup {
+  protocol::ClientOrderId id = 0;
+  IdStatus status = IdStatus::unused;
+  IdRunList::Cursor cursor{};  // Spares an insert of `id` a second search.
+};
+
 class UsedIds {
  public:
   UsedIds() = default;
@@ -21,27 +28,36 @@ class UsedIds {
   UsedIds& operator=(UsedIds&& other) noexcept = default;
   ~UsedIds() = default;
 
-  IdStatus get_status(protocol::ClientOrderId id) const {
-    if (!highest_run_) return IdStatus::unused;
-    const IdRun& run = find_run(id);
-    if (id >= run.first && id <= run.last)
-      return id - run.first < run.uncertain_count ? IdStatus::uncertain : IdStatus::used;
+  IdLookup find_id(protocol::ClientOrderId id) const {
+    if (!highest_run_) return {id};
+    IdLookup lookup{id};
+    const bool is_lower = id < highest_run_->first && lower_;
+    if (is_lower) lookup.cursor = find_neighbor(id);
+    if (!is_lower || lower_->runs.is_end(lookup.cursor)) {
+      lookup.status = get_run_status(*highest_run_, id);
+    } else if (lower_->runs.get_first_id(lookup.cursor) <= id) {
+      lookup.status = get_run_status(lower_->runs.get_run(lookup.cursor), id);
+    }
     const auto has_id = [&](const IdSeries& series) { return series.contains(id); };
-    const bool is_in_series = lower_ && std::ranges::any_of(lower_->series, has_id);
-    return is_in_series ? IdStatus::uncertain : IdStatus::unused;
+    if (lookup.status == IdStatus::unused && lower_ && std::ranges::any_of(lower_->series, has_id))
+      lookup.status = IdStatus::uncertain;
+    return lookup;
   }
+  IdStatus get_status(protocol::ClientOrderId id) const { return find_id(id).status; }
   bool contains(protocol::ClientOrderId id) const { return get_status(id) != IdStatus::unused; }
-  // These load what get_status() reads. The second reads only what the first loaded, unless there are many runs.
+  // These load what find_id() reads. The second reads only what the first loaded, unless there are many runs.
   void prefetch_headers() const {
-    if (lower_) prefetch_objects(std::span<const LowerIds>(lower_.get(), 1));
+    if (lower_) prefetch_object(*lower_);
   }
   void prefetch_runs(protocol::ClientOrderId id) const {
     if (lower_) lower_->runs.prefetch_runs(id);
   }
   // Requires that `id` is unused.
-  void insert(protocol::ClientOrderId id) {
+  void insert(protocol::ClientOrderId id) { insert(find_id(id)); }
+  void insert(const IdLookup& lookup) {
+    const protocol::ClientOrderId id = lookup.id;
     ++insert_count_;
-    if (!highest_run_ || id == 0 || highest_run_->last != id - 1) return add_run(id);
+    if (!highest_run_ || id == 0 || highest_run_->last != id - 1) return add_run(id, lookup.cursor);
     highest_run_->last = id;
     highest_run_->last_insert = insert_count_;
   }
@@ -77,11 +93,14 @@ class UsedIds {
     return *lower_;
   }
 
-  // Returns the first run that ends at or after `id`, or else the highest. Requires at least one run.
-  const IdRun& find_run(protocol::ClientOrderId id) const {
-    if (id >= highest_run_->first || !lower_) return *highest_run_;
-    const IdRunList::Cursor cursor = lower_->runs.find_lower_bound(id);
-    return lower_->runs.is_end(cursor) ? *highest_run_ : lower_->runs[cursor];
+  static IdStatus get_run_status(const IdRun& run, protocol::ClientOrderId id) {
+    if (id < run.first || id > run.last) return IdStatus::unused;
+    return id - run.first < run.uncertain_count ? IdStatus::uncertain : IdStatus::used;
+  }
+
+  // The first lower run that ends at or after `id` - 1. Runs are not adjacent, so no other one can contain `id`.
+  IdRunList::Cursor find_neighbor(protocol::ClientOrderId id) const {
+    return lower_->runs.find_lower_bound(id == 0 ? 0 : id - 1);
   }
 
   void visit_runs(auto&& visit) const {
@@ -91,7 +110,8 @@ class UsedIds {
 
   // Requires that `run` lies above all others.
   void push_run(const IdRun& run);
-  void add_run(protocol::ClientOrderId id);
+  // `next` is the cursor that find_id() returned for `id`.
+  void add_run(protocol::ClientOrderId id, IdRunList::Cursor next);
 
   std::optional<IdRun> highest_run_;  // Inline, because ascending ids read no other.
   std::unique_ptr<LowerIds> lower_;

@@ -40,6 +40,24 @@ TEST(UsedIds, AgreesWithASetAcrossTheEndsOfTheRange) {
   }
 }
 
+TEST(UsedIds, ACompactionOfFewRunsReportsTheWorkOfAFullOne) {
+  constexpr IdRunLimits limits{32, 256};
+  for (const uint64_t first_id : {uint64_t{1}, forgotten_ids_marker - 40, forgotten_ids_marker + 2}) {
+    UsedIds ids;
+    IdRuns runs;
+    for (uint64_t count = 1; count <= 40; ++count) {
+      const uint64_t id = first_id + 2 * count;
+      ids.insert(id);
+      runs.push_back({id, id, count});
+      std::vector<IdSeries> series;
+      const IdCompaction expected = compact_id_runs(runs, series, limits);
+      const IdCompaction result = ids.compact_runs(limits);
+      ASSERT_EQ(std::tie(result.work, result.next_run_count, result.has_forgotten),
+                std::tie(expected.work, expected.next_run_count, expected.has_forgotten));
+    }
+  }
+}
+
 TEST(UsedIds, CountersOfAnyStepAreNeverForgottenInBoundedState) {
   std::mt19937_64 random(1);
   std::vector<uint64_t> history;

@@ -5,6 +5,7 @@
 #include <chrono>
 
 #include "exchange/exchange.hpp"
+#include "exchange/pool.hpp"
 #include "trace/line_file.hpp"
 #include "trace/reader.hpp"
 #include "util/overloaded.hpp"
@@ -20,6 +21,7 @@ constexpr uint64_t block_interval_us = 50'000;
 constexpr uint64_t oracle_refresh_interval_us = 1'000'000;
 constexpr size_t max_events_per_block = 1 << 16;
 constexpr size_t read_ahead_events = 4 * max_events_per_block;
+constexpr size_t event_prefetch_distance = 2 * exchange::prefetch_batch_size;
 // Deferred work gets this many empty blocks, in a gap and after the last event. The rest of a longer gap is skipped.
 constexpr uint64_t max_idle_blocks = 200;
 
@@ -102,6 +104,9 @@ class Replayer {
     }
     for (size_t index = 0; index < events.size(); ++index) {
       if (index % exchange::prefetch_batch_size == 0) prefetch_events(events.subspan(index));
+      // The read-ahead is larger than the cache.
+      if (const size_t later_index = next_index_ + index + event_prefetch_distance; later_index < pending_.size())
+        exchange::prefetch_object(pending_[later_index]);
       count_refusal(apply_event(events[index]));
       // Consecutive prices move together, as those of one block do on the chain.
       if (is_price(events[index]) && (index + 1 == events.size() || !is_price(events[index + 1])))
