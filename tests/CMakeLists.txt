@@ -22,6 +22,9 @@ add_executable(tuvalo-next upgrade/next_version.cpp $<TARGET_OBJECTS:tuvalo>)
 target_link_libraries(tuvalo-next PRIVATE tuvalo_protocol $<TARGET_PROPERTY:tuvalo,LINK_LIBRARIES>)
 add_dependencies(system_test tuvalo-next)
 
+add_library(clock_offset MODULE clock_offset/clock_offset.cpp)
+set_target_properties(clock_offset PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
+
 # JavaScript tests (node:test). `make build-tests` installs their dependencies and compiles the TypeScript SDK.
 file(GLOB_RECURSE node_tests CONFIGURE_DEPENDS *.test.js ${PROJECT_SOURCE_DIR}/sdk/typescript/test/*.test.js)
 foreach(test_file IN LISTS node_tests)

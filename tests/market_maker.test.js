@@ -20,6 +20,7 @@ import { Devnet, runTuvalo, sourceDirectory, waitUntil } from "./harness/devnet.
 const marketCount = 10;
 const quotesPerMarket = 6;
 const takerCount = 10;
+const hourSeconds = 3600;
 
 const listEvents = (trader, kind) =>
   trader.updates.flatMap(({ events }) => events).filter((event) => event.kind === kind);
@@ -50,7 +51,7 @@ async function createTradeKey(devnet, trader, keys) {
   const path = join(devnet.scratchDirectory, `${account}.key`);
   const output = await runTuvalo("key", "create-trade-key", "--account", account, "--output", path);
   const key = Buffer.from(output.match(/[0-9a-f]{64}/)[0], "hex");
-  const authorization = { kind: "authorizeKey", key, expiryTimeMs: BigInt(Date.now() + 3_600_000) };
+  const authorization = { kind: "authorizeKey", key, expiryTimeMs: BigInt(Date.now() + 86_400_000) };
   await executeAction(() => trader.submitOperation(authorization, expiryBlocks));
   return path;
 }
@@ -83,7 +84,23 @@ async function sweepAsks(taker, market, size) {
   return sum(results.flatMap(({ events = [] }) => events).map((event) => (event.kind === "fill" ? event.size : 0n)));
 }
 
-async function checkStatement(devnet, trader, keys) {
+/** Returns the markets once each has settled the funding of an hour that ends after `timeMs`. */
+const waitForFunding = (trader, timeMs) =>
+  waitUntil("every market has settled its funding", async () => {
+    const { markets } = await trader.readMarkets();
+    return markets.every(({ fundingTimeMs, isMarkStale }) => fundingTimeMs > timeMs && !isMarkStale) && markets;
+  });
+
+/** Buys back the short position of `trader` with a resting order, which moves its funding into its balance. */
+async function closePosition(trader, taker, order) {
+  const placeOrder = (sender, side) =>
+    executeAction(() => sender.placeOrder({ clientOrderId: allocateClientOrderId(), side, ...order }, expiryBlocks));
+  await placeOrder(trader, "buy");
+  await placeOrder(taker, "sell");
+  await waitUntil("the position is closed", () => listEvents(trader, "fill").at(-1).positionSize === 0n);
+}
+
+async function checkStatement(devnet, trader, keys, expectedFunding) {
   const { chain_id: chainId, observers } = await devnet.readNodes();
   const { balance, height, positions } = await trader.readAccountSummary();
   const { entries } = await waitUntil("the observer has the last block", async () => {
@@ -94,6 +111,9 @@ async function checkStatement(devnet, trader, keys) {
   const describeFill = ({ market, price, size, fee, amount }) => ({ market, price, size, fee, amount });
   assert.deepEqual(fills.map(describeFill), listEvents(trader, "fill").map(describeFill));
   assert.equal(entries[0].kind, "transfer");
+  const describeFunding = ({ market, amount }) => ({ market, amount });
+  assert.deepEqual(entries.filter(({ kind }) => kind === "funding").map(describeFunding), expectedFunding);
+  assert.deepEqual(listEvents(trader, "funding").map(describeFunding), expectedFunding);
   assert.ok(fills.length > 0 && fills.every(({ fee }) => fee < 0n));
   assert.equal(sum(entries.map(({ amount }) => amount)), balance);
   for (const { market, size } of positions)
@@ -103,8 +123,10 @@ async function checkStatement(devnet, trader, keys) {
     );
 }
 
-test("ten takers in one block fill no more than the example maker's limit, and its statements reconcile", async (context) => {
-  const devnet = await Devnet.start(
+test("ten takers in one block fill no more than the example maker's limit, and its statements reconcile with funding", async (context) => {
+  // The chain starts at a full hour, so only advanceClocks() ends one.
+  const devnet = await Devnet.startWithClockOffset(
+    hourSeconds - (Math.floor(Date.now() / 1000) % hourSeconds),
     "--traders",
     2,
     "--markets",
@@ -151,8 +173,19 @@ test("ten takers in one block fill no more than the example maker's limit, and i
 
   maker.kill("SIGINT");
   assert.deepEqual(await once(maker, "exit"), [0, null]);
-  for (const [index, trader] of accounts.entries()) {
+  for (const trader of accounts)
     await waitUntil("the quotes are cancelled", async () => (await trader.readAccount()).openOrders.length === 0);
-    await checkStatement(devnet, trader, keys[index]);
+  for (const [market, trader] of accounts.entries()) await checkStatement(devnet, trader, keys[market], []);
+
+  await devnet.advanceClocks(hourSeconds);
+  const settledMarkets = await waitForFunding(taker, markets[0].oracleTimeMs);
+  for (const [market, trader] of accounts.entries()) {
+    const { oraclePrice, parameters, fundingRatePpb } = settledMarkets[market];
+    const size = 2n * sizes[market];
+    // The interest term makes the rate positive, so the short receives it, rounded down.
+    const amount = (size * oraclePrice * parameters.tickLotValue * fundingRatePpb) / 1_000_000_000n;
+    assert.ok(amount > 0n);
+    await closePosition(trader, taker, { market, size, price: oraclePrice });
+    await checkStatement(devnet, trader, keys[market], [{ market, amount }]);
   }
 });

@@ -2,7 +2,7 @@
 import { execFile } from "node:child_process";
 import { mkdtemp, readFile, rm } from "node:fs/promises";
 import { tmpdir } from "node:os";
-import { join } from "node:path";
+import { dirname, join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
 
@@ -61,8 +61,14 @@ export async function waitUntil(description, getValue, timeoutMs = 120_000) {
 
 export class Devnet {
   /** Runs `devnet up` with `options` in a new temporary directory. The caller must call `stop`. */
-  static async start(...options) {
+  static start(...options) {
+    return Devnet.startWithClockOffset(undefined, ...options);
+  }
+
+  /** As `start`. The wall clocks of the nodes are `clockOffsetSeconds` ahead of the host's. */
+  static async startWithClockOffset(clockOffsetSeconds, ...options) {
     const devnet = new Devnet();
+    devnet.clockOffsetSeconds = clockOffsetSeconds;
     devnet.scratchDirectory = await mkdtemp(join(tmpdir(), "tuvalo-test-"));
     devnet.directory = join(devnet.scratchDirectory, "devnet");
     await devnet.runCommand("up", ...options);
@@ -71,7 +77,19 @@ export class Devnet {
 
   /** Runs `tuvalo devnet COMMAND --dir DIRECTORY ...options`. */
   runCommand(command, ...options) {
-    return runTuvalo("devnet", command, "--dir", this.directory, ...options);
+    const clockVariables = this.clockOffsetSeconds !== undefined && {
+      LD_PRELOAD: join(dirname(tuvaloProgram), "libclock_offset.so"),
+      TUVALO_CLOCK_OFFSET_SECONDS: this.clockOffsetSeconds,
+    };
+    const env = { ...process.env, ...clockVariables };
+    return runProgram(tuvaloProgram, ["devnet", command, "--dir", this.directory, ...options], { env });
+  }
+
+  /** Restarts every node with its wall clock `seconds` later. Block time follows at once, as after a halt. */
+  async advanceClocks(seconds) {
+    await this.runCommand("down");
+    this.clockOffsetSeconds = (this.clockOffsetSeconds ?? 0) + seconds;
+    await this.runCommand("start");
   }
 
   /** Returns the content of devnet.json. */
