@@ -130,23 +130,3 @@ test("a replaced process stops even if the standby has stopped before it returns
   await devnet.runCommand("down", "--validator", 2);
   await assertNobodyIsSlashed(witness);
 });
-
-// To each side of the split, the other side is paused.
-test("known issue A5: only one process signs if a split leaves the old one with a quarter of stake", async (context) => {
-  const { devnet, validators } = await startDevnet(context, "--stakes", "3,1,3,1");
-  const [first, old, second, neighbor] = validators;
-  const majority = [first, second];
-  const standby = await runWhilePaused([old, neighbor], async () => {
-    const started = await startVotingStandby(devnet, old);
-    for (const { pid } of majority) process.kill(pid, "SIGSTOP");
-    return started;
-  });
-  const votingStates = await runWhilePaused(majority, async () => {
-    await waitUntil("the old process has been cut off for 5 s", async () => {
-      const status = await readJson(`${old.http_url}/v1/status`);
-      return !status.is_voting || status.age_ms > 5000;
-    });
-    return [await isVoting(old.http_url), await isVoting(standby.url)];
-  });
-  assert.throws(() => assert.notDeepEqual(votingStates, [true, true]), { actual: [true, true] });
-});

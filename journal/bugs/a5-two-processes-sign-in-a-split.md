@@ -25,4 +25,4 @@ Only the third could tell it otherwise, and that one may be the faulty leader. S
 
 **Cost.** After a halt, the first proposal waits for one round trip.
 
-**Tests.** The two of `standby_test.cpp`. `tests/failover.test.js`, "known issue A5", is expected to fail, because both processes vote.
+**Tests.** Those of `standby_test.cpp`. `KnownIssueA5*` is expected to fail, because both processes vote.

@@ -1,5 +1,6 @@
 // Two processes of validator 0, of which the second starts as a standby. The link filter models the peer mesh, in which
 // each peer talks to one of them.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "consensus/swarm_testing.hpp"
@@ -21,6 +22,7 @@ class Standby : public testing::Test {
     };
     swarm.on_broadcast = [this](size_t from, const Message& message) {
       if (const auto* proposal = std::get_if<Proposal>(&message)) led_rounds[from].insert(proposal->block->round);
+      if (const auto* vote = std::get_if<Vote>(&message)) voted_rounds[from].insert(vote->statement.round);
     };
     for (size_t index = 0; index < second_process; ++index) swarm.start(index);
     swarm.run_for(2s);
@@ -53,8 +55,9 @@ class Standby : public testing::Test {
   }
 
   Swarm swarm{{.stakes = {{1, 3, 3, 3, 1}}, .twins = {0}}};
-  std::map<size_t, size_t> chosen_processes;     // by peer
-  std::map<size_t, std::set<Round>> led_rounds;  // by node index
+  std::map<size_t, size_t> chosen_processes;       // by peer
+  std::map<size_t, std::set<Round>> led_rounds;    // by node index
+  std::map<size_t, std::set<Round>> voted_rounds;  // by node index
 };
 
 TEST_F(Standby, AProcessThatKeepsOnlyAMinorityOfPeersStopsLeading) {
@@ -62,6 +65,18 @@ TEST_F(Standby, AProcessThatKeepsOnlyAMinorityOfPeersStopsLeading) {
   start_standby();
   swarm.run_for(5s);
   EXPECT_GT(swarm.get_height(first_process), Height(100));
+}
+
+TEST_F(Standby, KnownIssueA5AProcessThatKeepsOnlyAMinorityOfPeersStillVotes) {
+  move_peers({1, 2, 3}, second_process);
+  start_standby();
+  swarm.run_for(5s);
+  voted_rounds.clear();
+  swarm.run_for(2s);
+  ASSERT_FALSE(voted_rounds[second_process].empty());
+  const auto shared_round_count = std::ranges::count_if(
+      voted_rounds[first_process], [&](Round round) { return voted_rounds[second_process].contains(round); });
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(shared_round_count, 0) << "A5: both processes vote in one round", "A5: ");
 }
 
 TEST_F(Standby, APausedProcessLeadsNoRoundOfAStandbyThatItsPeersHaveForgotten) {
