@@ -7,7 +7,7 @@ status at the same moment, 1 s after the eighth block. The first moves cost hand
 a stall's end resets it.
 
 **Fix.** For a random 4 to 12 s after a halt, a light client keeps the timeouts of an idle one: 500 ms for a status, slow hedges, and no probe of another validator. The checks for a lag, for withheld heartbeats and
-for an unanswered order are unchanged. A light client whose validator goes silent in those seconds moves after 200 ms instead of 60. The TypeScript SDK has the longer timeout too, without a measurement or a test.
+for an unanswered order are unchanged. A light client whose validator goes silent in those seconds moves after 200 ms instead of 60. The TypeScript SDK has the longer timeout too, without a measurement.
 
 Raising the backoff instead would have lengthened the 2 s bound on withholding.
 
@@ -18,6 +18,6 @@ Raising the backoff instead would have lengthened the 2 s bound on withholding.
 
 Other work shared the cores. The kill comes 9 s after the halt, so some clients still have the longer timeout then.
 
-**Open.** The fix has not been run with 40,000 clients. Clients stay with the validators that ran during the halt, so the kill of one moved half of them. A storm that starts without a halt has no such damping.
+**Open.** Clients stay with the validators that ran during the halt, so the kill of one moved half of them. [C77](c77-accept-queue-overflows.md) and [C78](c78-a-slow-host-starts-a-storm.md) are storms without a halt.
 
-**Test.** `HeartbeatTest.ALightClientStaysWithASlowValidatorOnlyInTheSecondsAfterAHalt` failed before.
+**Test.** `HeartbeatTest.ALightClientStaysWithASlowValidatorOnlyInTheSecondsAfterAHalt` failed before. `sdk-halt-recovery.test.js` checks the TypeScript SDK on a simulated clock.

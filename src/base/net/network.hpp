@@ -58,6 +58,8 @@ class Connection {
   virtual size_t get_queued_bytes() const = 0;
   // Bytes that have arrived of a frame that is not complete yet. Zero if the implementation cannot tell.
   virtual size_t get_partial_frame_bytes() const { return 0; }
+  // Whether the operating system holds bytes that the loop has not read yet. False if the implementation cannot tell.
+  virtual bool has_unread_input() const { return false; }
 
   // Applies from the next frame on, for instance after a login.
   virtual void set_limits(const ConnectionLimits& limits) = 0;
@@ -111,6 +113,9 @@ struct ConnectOptions {
   ConnectionLimits limits;
   // Covers name resolution, the TCP connection and the handshake.
   Duration timeout = 5s;
+  // Optional. It may be called once on the loop, with a function that makes the attempt fail unless it has ended.
+  // Neither end then computes the rest of the handshake.
+  std::function<void(std::function<void()> cancel)> on_start{};
 };
 
 using AcceptHandler = std::function<void(ConnectionPtr connection)>;

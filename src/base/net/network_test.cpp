@@ -325,6 +325,49 @@ TEST_F(NetworkTest, ConnectReportsRefusalAndTimeout) {
   EXPECT_THAT(connect().error().message, HasSubstr("timeout after 20 ms"));
 }
 
+TEST_F(NetworkTest, CancellingAnAttemptClosesItsSocket) {
+  Tcp::acceptor silent(plain_context, {asio::ip::address_v4::loopback(), 0});
+  connect_options.address = to_address(silent.local_endpoint());
+  connect_options.timeout = 1h;
+  Task cancel;
+  connect_options.on_start = [&](Task function) { cancel = std::move(function); };
+  auto connection = std::async(std::launch::async, [this] { return connect(); });
+  Tcp::socket socket = silent.accept();
+  run_on_loop([&] { cancel(); });
+  wait_for_end_of_stream(socket);
+  EXPECT_THAT(connection.get().error().message, HasSubstr("cancelled"));
+}
+
+TEST_F(NetworkTest, AcceptsSeveralWaitingSocketsInOneTurn) {
+  // The listener asks for its identity once for each socket.
+  size_t accepted_count = 0;
+  std::optional<size_t> first_turn_count;
+  listen_options.get_identity = [&] {
+    if (++accepted_count == 1) loop.post([&] { first_turn_count = accepted_count; });
+    return server_identity;
+  };
+  std::vector<Tcp::socket> sockets;
+  run_on_loop([&] {
+    start_listener();
+    for (int count = 0; count < 20; ++count) sockets.push_back(connect_plain_socket());
+  });
+  ASSERT_TRUE(wait_until([&] { return first_turn_count.has_value(); }));
+  // The kernel may not have queued the last sockets yet.
+  EXPECT_GT(first_turn_count, 1);
+  runtime.stop();
+}
+
+TEST_F(NetworkTest, ReportsInputUntilItIsRead) {
+  is_server_reading = false;
+  connect_pair();
+  EXPECT_FALSE(run_on_loop([&] { return server.connection->has_unread_input(); }));
+  run_on_loop([&] { client.connection->send(to_bytes("x")); });
+  ASSERT_TRUE(wait_until([&] { return server.connection->has_unread_input(); }));
+  run_on_loop([&] { server.start(); });
+  ASSERT_TRUE(wait_until([&] { return !server.frames.empty(); }));
+  EXPECT_FALSE(run_on_loop([&] { return server.connection->has_unread_input(); }));
+}
+
 TEST_F(NetworkTest, ClosesSilentHandshake) {
   listen_options.handshake_timeout = 20ms;
   start_listener();

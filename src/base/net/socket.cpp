@@ -36,6 +36,11 @@ bool Socket::is_closed_by_peer() const {
   return poll(&request, 1, 0) > 0;
 }
 
+bool Socket::is_readable() const {
+  pollfd request{.fd = descriptor_.get(), .events = POLLIN};
+  return poll(&request, 1, 0) > 0;
+}
+
 Socket Socket::accept(Tcp::endpoint& remote_endpoint, ErrorCode& error) {
   auto size = static_cast<socklen_t>(remote_endpoint.capacity());
   const int accepted = accept4(descriptor_.get(), remote_endpoint.data(), &size, socket_flags);

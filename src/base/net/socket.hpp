@@ -20,6 +20,7 @@ class Socket {
   [[nodiscard]] ErrorCode take_error();
   // Whether the peer has ended its stream or reset the connection. Input may still be unread.
   bool is_closed_by_peer() const;
+  bool is_readable() const;
   Socket accept(Tcp::endpoint& remote_endpoint, ErrorCode& error);
   // Each returns the number of bytes transferred.
   size_t read(MutableByteView buffer, ErrorCode& error);

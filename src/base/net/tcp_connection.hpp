@@ -51,6 +51,7 @@ class TcpConnection final
   void send(ByteView frame) override;
   size_t get_queued_bytes() const override { return writer_.get_size() + unsent_.size(); }
   size_t get_partial_frame_bytes() const override { return reader_.get_partial_bytes(); }
+  bool has_unread_input() const override { return link_.socket.is_readable(); }
   void set_limits(const ConnectionLimits& limits) override { limits_ = limits; }
   void pause_reading() override { is_paused_ = true; }
   void resume_reading() override;

@@ -11,6 +11,9 @@ namespace tuvalo::net {
 // One loop may dial without an identity, with that for peers and with that for verifiers.
 constexpr size_t max_client_context_count = 3;
 constexpr Duration starting_duration = 2ms;
+// The kernel's accept queue is first in, first out, and drops new connections when it is full. So a busy loop must move
+// them to the HandshakeQueue faster than it finishes handshakes.
+constexpr size_t max_accept_count_per_turn = 4 * HandshakeQueue::max_running_count;
 
 class TcpNetwork::Acceptor : public std::enable_shared_from_this<Acceptor> {
  public:
@@ -22,13 +25,14 @@ class TcpNetwork::Acceptor : public std::enable_shared_from_this<Acceptor> {
 
   void accept_next() {
     if (is_closed_) return;
-    Tcp::endpoint remote_endpoint;
     ErrorCode error;
-    Socket accepted = socket_.accept(remote_endpoint, error);
+    for (size_t count = 0; count < max_accept_count_per_turn && !error; ++count) {
+      Tcp::endpoint remote_endpoint;
+      Socket accepted = socket_.accept(remote_endpoint, error);
+      if (!error) start_handshake(std::move(accepted), to_address(remote_endpoint));
+    }
     Task continuation = [self = shared_from_this()] { self->accept_next(); };
-    if (!error) {
-      start_handshake(std::move(accepted), to_address(remote_endpoint));
-    } else if (error != asio::error::would_block && !is_closed_) {
+    if (error && error != asio::error::would_block && !is_closed_) {
       log_refusal(fmt::format("cannot accept a connection: {}", error.message()));
       return network_.loop_.post_after(accept_retry_delay, std::move(continuation));
     }
@@ -139,8 +143,14 @@ void TcpNetwork::connect(ConnectOptions options, ConnectHandler on_connect) {
   };
   ++starting_count_;
   loop_.post([this, options = std::move(options), on_finish = std::move(on_finish)] {
-    std::make_shared<Handshake>(loop_, handshake_queue_, get_client_context(options.identity), on_finish)
-        ->start_as_client(options, resolver_);
+    const auto handshake =
+        std::make_shared<Handshake>(loop_, handshake_queue_, get_client_context(options.identity), on_finish);
+    handshake->start_as_client(options, resolver_);
+    if (options.on_start) {
+      options.on_start([&loop = loop_, weak = std::weak_ptr(handshake)] {
+        if (auto pending = weak.lock()) loop.post([pending = std::move(pending)] { pending->fail("cancelled"); });
+      });
+    }
     // A host that does not answer must not count as a backlog.
     loop_.post_after(starting_duration, [this] { --starting_count_; });
   });

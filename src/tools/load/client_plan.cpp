@@ -26,9 +26,10 @@ uint64_t count_trader_clients(const Options& options, uint64_t action_count, uin
 
 void assign_threads(std::vector<PlannedClient>& clients, size_t thread_count) {
   std::ranges::stable_sort(clients, std::greater(), &PlannedClient::action_count);
-  std::vector<uint64_t> thread_loads(thread_count);
+  std::vector<uint64_t> thread_loads(2 * thread_count);
   for (PlannedClient& client : clients) {
-    const auto least_loaded = std::ranges::min_element(thread_loads);
+    const auto first = thread_loads.begin() + static_cast<ptrdiff_t>(client.is_light ? thread_count : 0);
+    const auto least_loaded = std::min_element(first, first + static_cast<ptrdiff_t>(thread_count));
     *least_loaded += client.action_count + 1;
     client.thread_index = least_loaded - thread_loads.begin();
   }
@@ -73,6 +74,10 @@ std::vector<PlannedClient> plan_clients(const Options& options, std::span<const 
   }
   assign_threads(clients, thread_count);
   return clients;
+}
+
+size_t count_threads(std::span<const PlannedClient> clients) {
+  return clients.empty() ? 1 : std::ranges::max(clients, {}, &PlannedClient::thread_index).thread_index + 1;
 }
 
 }  // namespace tuvalo::load

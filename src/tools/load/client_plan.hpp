@@ -15,8 +15,11 @@ struct PlannedClient {
   size_t thread_index = 0;
 };
 
-// `action_counts` has an element for each trader of every shard. The busiest client comes first.
+// `action_counts` has an element for each trader of every shard. The busiest client comes first. Direct clients get the
+// first `thread_count` threads and light ones as many again, since a maker shares its thread with no small trader.
 std::vector<PlannedClient> plan_clients(const Options& options, std::span<const uint64_t> action_counts,
                                         size_t thread_count);
+// At least 1.
+size_t count_threads(std::span<const PlannedClient> clients);
 
 }  // namespace tuvalo::load

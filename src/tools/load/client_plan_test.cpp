@@ -54,6 +54,8 @@ TEST(ClientPlan, WithOneClientPerTraderAllButTheBusiestAreLight) {
   const auto clients = plan_clients({.connection_count = 5'000}, make_action_counts(), 4);
   EXPECT_EQ(clients.size(), 1'000);
   EXPECT_EQ(std::ranges::count(clients, true, &PlannedClient::is_light), 950);
+  EXPECT_EQ(count_threads(clients), 8);
+  for (const PlannedClient& client : clients) EXPECT_EQ(client.is_light, client.thread_index >= 4);
   EXPECT_EQ(plan_clients({.connection_count = 4}, make_action_counts(), 4).size(), 4);
 }
 

@@ -1,7 +1,5 @@
 #include "load/client_pool.hpp"
 
-#include "load/client_plan.hpp"
-
 namespace tuvalo::load {
 namespace {
 
@@ -20,8 +18,8 @@ ClientPool::ClientPool(net::Runtime& runtime, const SenderContext& context, cons
   }
 }
 
-Result<> ClientPool::connect(const devnet::Devnet& devnet, std::span<const uint64_t> action_counts) {
-  traders_.resize((action_counts.size() + options_.shard_count - 1 - options_.shard_index) / options_.shard_count);
+Result<> ClientPool::connect(const devnet::Devnet& devnet, size_t trader_count, std::span<const PlannedClient> plan) {
+  traders_.resize((trader_count + options_.shard_count - 1 - options_.shard_index) / options_.shard_count);
   context_.pool.run_parallel(traders_.size(), 64, [&](size_t begin, size_t end) {
     for (size_t position = begin; position < end; ++position) {
       const auto index = static_cast<uint32_t>(position * options_.shard_count + options_.shard_index);
@@ -34,7 +32,7 @@ Result<> ClientPool::connect(const devnet::Devnet& devnet, std::span<const uint6
   // Clients of similar load get different validators, and each shard starts at another validator.
   size_t next_validator = options_.shard_index * validator_count / options_.shard_count;
   std::map<uint32_t, protocol::ValidatorIndex> validators_by_trader;
-  for (const PlannedClient& planned : plan_clients(options_, action_counts, senders_.size())) {
+  for (const PlannedClient& planned : plan) {
     Sender& sender = *senders_[planned.thread_index];
     // A trader's clients use one validator, so its lane is as hot as with one client.
     const auto [entry, is_first_client] =

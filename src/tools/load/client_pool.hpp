@@ -2,7 +2,7 @@
 #pragma once
 
 #include "devnet/devnet.hpp"
-#include "load/options.hpp"
+#include "load/client_plan.hpp"
 #include "load/sender.hpp"
 
 namespace tuvalo::load {
@@ -22,8 +22,9 @@ class ClientPool {
  public:
   ClientPool(net::Runtime& runtime, const SenderContext& context, const Options& options, size_t thread_count);
 
-  // Derives the keys of the shard's traders, and starts connecting and logging in. See plan_clients().
-  [[nodiscard]] Result<> connect(const devnet::Devnet& devnet, std::span<const uint64_t> action_counts);
+  // Derives the keys of the shard's traders, and starts connecting and logging in. `trader_count` is of all shards.
+  [[nodiscard]] Result<> connect(const devnet::Devnet& devnet, size_t trader_count,
+                                 std::span<const PlannedClient> plan);
 
   size_t get_trader_count() const { return traders_.size(); }
   // `index` must belong to the shard. Of a trader's several clients, it selects the one that handles the order `id`.

@@ -96,7 +96,8 @@ class LoadRun {
         history_writer_(history),
         history_(history),
         signing_pool_(runtime_.create_pool("signing", choose_signing_thread_count(options), net::Priority::normal)),
-        thread_count_(choose_connection_thread_count(options, workload_)),
+        plan_(plan_clients(options, workload_.get_action_counts(), choose_connection_thread_count(options, workload_))),
+        thread_count_(count_threads(plan_)),
         clients_(runtime_,
                  {clock_, signing_pool_, signs_on_pool(options), std::move(verifier), monitor_, priority_, history,
                   max_unresolved_count / thread_count_,
@@ -171,7 +172,7 @@ class LoadRun {
   Result<> log_in() {
     progress_ << "logging traders in\n" << std::flush;
     const Instant start_time = clock_.get_now();
-    TUVALO_TRY(clients_.connect(devnet_, workload_.get_action_counts()));
+    TUVALO_TRY(clients_.connect(devnet_, workload_.get_action_counts().size(), plan_));
     const auto get_login_count = [&] { return clients_.get_progress().login_count; };
     for (uint64_t count = get_login_count(); count < clients_.get_trader_count(); count = get_login_count()) {
       if (!wait_until([&] { return get_login_count() > count; }, setup_timeout)) {
@@ -323,6 +324,7 @@ class LoadRun {
   const Clock& clock_ = runtime_.get_clock();
   net::Loop& control_loop_ = runtime_.create_loop("control", net::Priority::latency_critical);
   WorkerPool& signing_pool_;
+  std::vector<PlannedClient> plan_;
   size_t thread_count_;
   BlockMonitor monitor_;
   PriorityMonitor priority_;

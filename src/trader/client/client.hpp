@@ -100,6 +100,11 @@ class Client {
                             std::function<void(Result<protocol::AccountSnapshot>)> on_read) {
     read_account(account, protocol::AccountDetail::summary, std::move(on_read));
   }
+  // As read_account() with the open orders, but it does not wait for a heartbeat from after add_account() or
+  // synchronize(). So a faulty validator can hide an update that is never delivered. The account's next update shows
+  // that: its `previous_height` is then above the snapshot's height.
+  virtual void read_last_heartbeat(const protocol::AccountId& account,
+                                   std::function<void(Result<protocol::AccountSnapshot>)> on_read) = 0;
   // One validator proves them. The height is no lower than an earlier read's, nor outside a stall than the client's.
   virtual void read_markets(std::function<void(Result<protocol::MarketsSnapshot>)> on_read) = 0;
   // Starts the calls of Listener::on_markets().

@@ -6,6 +6,8 @@ constexpr int max_recent_timeout_count = 6;
 constexpr Duration backoff_decay_interval = 5s;
 // A timer can fire while replies wait unread, because the client's own thread was held up. This lets it read them.
 constexpr Duration read_grace = 2ms;
+// A loop that is behind would spend its time on shorter ones.
+constexpr Duration unread_input_delay = 15ms;
 constexpr Duration max_refusal_streak = 1s;
 // A faulty validator can get orders pre-confirmed and still keep every one of them from executing.
 constexpr Duration max_drop_streak = 500ms;
@@ -142,6 +144,12 @@ ConnectionMonitor::Deadline ConnectionMonitor::find_earliest_deadline(const Dema
 
 Instant ConnectionMonitor::get_next_deadline(const Demand& demand) const {
   return grace_end_time_.value_or(find_earliest_deadline(demand).first);
+}
+
+bool ConnectionMonitor::try_postpone_deadline(const Demand& demand, Instant now) {
+  if (now > find_earliest_deadline(demand).first + timeouts_.connect) return false;
+  grace_end_time_ = now + unread_input_delay;
+  return true;
 }
 
 MonitorAction ConnectionMonitor::poll(const Demand& demand, Instant now) {

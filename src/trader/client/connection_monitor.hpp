@@ -36,13 +36,19 @@ class ConnectionMonitor {
   // For an order that was not refused.
   void on_drop(Instant now);
   void increase_backoff(Instant now);
+  // Reverts the latest increase_backoff().
+  void decrease_backoff() { recent_timeout_count_ = std::max(recent_timeout_count_ - 1, 0); }
   void reset_backoff() { recent_timeout_count_ = 0; }
 
-  // These three require a connection.
+  // These require a connection.
   MonitorAction poll(const Demand& demand, Instant now);
   Instant get_next_deadline(const Demand& demand) const;
+  // Call it in place of poll() if the deadline has passed and the client's own loop has not read its input yet. Returns
+  // false, and postpones nothing, if the deadline passed over `Timeouts::connect` ago.
+  bool try_postpone_deadline(const Demand& demand, Instant now);
 
   bool has_preconfirmation_since(Instant time) const { return preconfirmation_time_ >= time; }
+  bool is_probe_unanswered() const { return is_probe_unanswered_; }
   Instant get_frame_time() const { return frame_time_; }
   // The latest time at which no validator had answered a probe.
   Instant get_shared_silence_time() const { return shared_silence_time_; }

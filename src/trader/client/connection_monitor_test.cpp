@@ -59,6 +59,15 @@ TEST_F(ConnectionMonitorTest, WaitsLongerOnlyWhilePreconfirmationsAreQueued) {
   EXPECT_EQ(monitor.get_queue_allowance(), 0ms);
 }
 
+TEST_F(ConnectionMonitorTest, UnreadInputPostponesADeadlineForAtMostTheConnectTimeout) {
+  const Demand demand{.oldest_unanswered_send_time = start_time, .has_unresolved_work = true, .head_time = start_time};
+  Instant now = monitor.get_next_deadline(demand);
+  for (; monitor.try_postpone_deadline(demand, now); now = monitor.get_next_deadline(demand))
+    ASSERT_EQ(monitor.poll(demand, now), MonitorAction::none);
+  EXPECT_EQ(now - start_time, 525ms);
+  EXPECT_EQ(monitor.poll(demand, now), MonitorAction::send_probe);
+}
+
 TEST_F(ConnectionMonitorTest, LeavesASilentValidatorAfterOneProbe) {
   monitor.on_refusal(start_time);
   EXPECT_EQ(measure_time_to_leave([](Instant /*now*/) {}), 62ms);

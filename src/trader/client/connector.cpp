@@ -112,7 +112,9 @@ Link* Connector::promote_link(LeaderLinks& links) {
     primary_ = links.take_link(validators[index].index);
     if (primary_) next_target_index_ = index + 1;
   }
-  if (primary_) primary_->subscribe_to_updates();
+  if (!primary_) return nullptr;
+  retained_link_.reset();
+  primary_->subscribe_to_updates();
   return primary_.get();
 }
 
@@ -123,6 +125,7 @@ bool Connector::on_status(Link& link) {
   rejecting_validators_.clear();
   if (link.get_validator()) {
     primary_ = ready;
+    retained_link_.reset();
     has_connected_ = true;
   } else {
     next_target_index_ = 0;
@@ -130,7 +133,21 @@ bool Connector::on_status(Link& link) {
   return primary_ != nullptr;
 }
 
+void Connector::retain_link(LinkPtr link) {
+  retained_link_ = std::move(link);
+  retained_target_index_ = next_target_index_;
+}
+
+bool Connector::try_restore_primary(const Link& link) {
+  if (&link != retained_link_.get()) return false;
+  primary_ = std::exchange(retained_link_, nullptr);
+  next_target_index_ = retained_target_index_;
+  attempts_.clear();
+  return true;
+}
+
 bool Connector::release(Link& link) {
+  if (&link == retained_link_.get()) retained_link_.reset();
   const auto rejecting = link.has_connected() || link.has_timed_out() ? std::nullopt : link.get_validator();
   if (&link == primary_.get()) {
     if (context_.get_now() - link.get_ready_time() >= stable_connection_age) failure_count_ = 0;

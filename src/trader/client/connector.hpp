@@ -29,6 +29,10 @@ class Connector {
   Link* promote_link(LeaderLinks& links);
   // Releases `link`. Returns true if it was the primary or an attempt to get one.
   bool release(Link& link);
+  // Keeps `link`, the primary that was just released for its silence, open until another link is the primary.
+  void retain_link(LinkPtr link);
+  // Call it with each message. If `link` is the retained one, makes it the primary again and returns true.
+  bool try_restore_primary(const Link& link);
 
  private:
   Instant get_attempt_time(bool is_urgent) const;
@@ -38,10 +42,12 @@ class Connector {
   LinkListener& listener_;
   std::optional<uint64_t> rank_seed_;
   LinkPtr primary_;
+  LinkPtr retained_link_;  // Null while there is a primary.
   bool has_connected_ = false;
   std::vector<LinkPtr> attempts_;
   std::set<protocol::ValidatorIndex> rejecting_validators_;  // whose handshake failed since the last status
   size_t next_target_index_ = 0;
+  size_t retained_target_index_ = 0;  // `next_target_index_` at retain_link().
   size_t failure_count_ = 0;
   Duration retry_delay_{};
   Instant attempt_time_ = Instant::min();

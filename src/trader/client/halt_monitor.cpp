@@ -37,4 +37,8 @@ void HaltMonitor::on_result(protocol::Height height, Instant now, const std::fun
   recovery_end_time_ = now + add_jitter(recovery_duration);
 }
 
+void HaltMonitor::on_late_reply(Instant now, const std::function<Duration(Duration)>& add_jitter) {
+  recovery_end_time_ = std::max(recovery_end_time_, now + add_jitter(recovery_duration));
+}
+
 }  // namespace tuvalo::client

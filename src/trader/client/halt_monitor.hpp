@@ -17,10 +17,12 @@ class HaltMonitor {
   void on_status(bool is_quorum_lost, const HeadTracker& head, Instant now,
                  const std::function<Duration(Duration)>& add_jitter);
   void on_result(protocol::Height height, Instant now, const std::function<Duration(Duration)>& add_jitter);
+  // A validator that seemed silent has answered before any other.
+  void on_late_reply(Instant now, const std::function<Duration(Duration)>& add_jitter);
 
   // Until then, only a silent validator is left.
   Instant get_end_time() const { return end_time_; }
-  // Whether a halt has ended so recently that a late reply more likely shows a busy validator than a dead one.
+  // Whether a halt or a late reply is so recent that silence more likely shows a busy validator than a dead one.
   bool is_recovering(Instant now) const { return now < recovery_end_time_; }
 
  private:

@@ -62,7 +62,11 @@ LinkPtr Link::open_seed(Context& context, LinkListener& listener, const net::Add
 }
 
 Link::~Link() {
-  if (connection_) connection_->close();
+  if (connection_) {
+    connection_->close();
+  } else if (cancel_handshake_) {
+    cancel_handshake_();
+  }
 }
 
 void Link::connect(const Result<net::Address>& address, const net::CertificateCheck& check_server, bool is_subscribed,
@@ -76,13 +80,21 @@ void Link::connect(const Result<net::Address>& address, const net::CertificateCh
                     link.has_timed_out_ = true;
                     link.fail(fmt::format("no status within {} ms", timeout / 1ms));
                   }));
+  const auto on_start = [weak = weak_from_this()](Task cancel) {
+    const LinkPtr link = weak.lock();
+    if (!link) return cancel();
+    link->cancel_handshake_ = std::move(cancel);
+  };
   // The handshake ends just after the timer above, so that neither end computes one that nobody awaits.
-  loop.get_network().connect(
-      {.address = *address, .check_server = check_server, .limits = connection_limits, .timeout = timeout + 1ms},
-      bind_weakly([is_subscribed](Link& link, Result<net::ConnectionPtr> connection) {
-        if (!connection) return link.fail(connection.error().message);
-        link.start(std::move(*connection), is_subscribed);
-      }));
+  loop.get_network().connect({.address = *address,
+                              .check_server = check_server,
+                              .limits = connection_limits,
+                              .timeout = timeout + 1ms,
+                              .on_start = on_start},
+                             bind_weakly([is_subscribed](Link& link, Result<net::ConnectionPtr> connection) {
+                               if (!connection) return link.fail(connection.error().message);
+                               link.start(std::move(*connection), is_subscribed);
+                             }));
 }
 
 void Link::start(net::ConnectionPtr connection, bool is_subscribed) {

@@ -17,7 +17,7 @@ class LinkListener {
   virtual void on_close(Link& link, const Error& error) = 0;
 };
 
-// Releasing it closes the connection.
+// Releasing it closes the connection, or cancels its handshake.
 class Link : public std::enable_shared_from_this<Link> {
  public:
   static LinkPtr open(Context& context, LinkListener& listener, const protocol::ValidatorInfo& validator,
@@ -56,6 +56,7 @@ class Link : public std::enable_shared_from_this<Link> {
   // Whether a long frame is arriving, behind which every other reply waits. It samples, so call it at short intervals.
   bool poll_transfer();
   size_t get_queued_bytes() const { return connection_->get_queued_bytes(); }
+  bool has_unread_input() const { return connection_->has_unread_input(); }
   void send(const protocol::TraderMessage& message);
   void send_frame(net::SharedFrame frame) { connection_->send(std::move(frame)); }
 
@@ -100,6 +101,7 @@ class Link : public std::enable_shared_from_this<Link> {
   LinkListener& listener_;
   std::string name_;
   std::optional<protocol::ValidatorIndex> validator_;
+  Task cancel_handshake_;
   net::ConnectionPtr connection_;
   Instant hello_time_;
   std::optional<Instant> ready_time_;

@@ -27,6 +27,10 @@ void Reader::read_account(const protocol::AccountId& account, protocol::AccountD
   add_read({account, std::move(on_read), detail});
 }
 
+void Reader::read_last_heartbeat(const protocol::AccountId& account, Handler<protocol::AccountSnapshot> on_read) {
+  add_read({account, std::move(on_read), protocol::AccountDetail::with_open_orders, true});
+}
+
 void Reader::read_markets(Handler<protocol::MarketsSnapshot> on_read) { add_read({std::nullopt, std::move(on_read)}); }
 
 void Reader::add_read(Read read) {
@@ -211,7 +215,7 @@ bool Reader::accept_heartbeat(Read& read, const protocol::ResultHeader& header) 
     return accepts_earlier_state(read, header.height);
   // An earlier heartbeat could hide an update that is never delivered, or that preceded Client::synchronize().
   if (header.height >= std::max(get_account(read).stream->get_first_height(), context_.synchronized_height) ||
-      has_waited_in_stall(read, earlier_state_delay))
+      read.may_precede_start || has_waited_in_stall(read, earlier_state_delay))
     return true;
   if (read.heartbeat_due_time) return false;
   const uint64_t due_time_ms = header.time_ms + protocol::heartbeat_period_ms;

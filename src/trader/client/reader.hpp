@@ -15,6 +15,8 @@ class Reader {
 
   void read_account(const protocol::AccountId& account, protocol::AccountDetail detail,
                     std::function<void(Result<protocol::AccountSnapshot>)> on_read);
+  void read_last_heartbeat(const protocol::AccountId& account,
+                           std::function<void(Result<protocol::AccountSnapshot>)> on_read);
   void read_markets(std::function<void(Result<protocol::MarketsSnapshot>)> on_read);
   bool is_busy() const { return !reads_.empty(); }
   // Whether a long frame is arriving from a validator that owes a reply.
@@ -39,7 +41,8 @@ class Reader {
     std::optional<protocol::AccountId> account;
     std::variant<Handler<protocol::AccountSnapshot>, Handler<protocol::MarketsSnapshot>> on_read;
     protocol::AccountDetail detail = protocol::AccountDetail::summary;
-    protocol::Height known_height;  // The chain had reached it when the read began.
+    bool may_precede_start = false;  // See Client::read_last_heartbeat().
+    protocol::Height known_height;   // The chain had reached it when the read began.
     // What the first round found: a heartbeat must be at or above the height, and the newest as of the block time.
     protocol::Height min_proof_height;
     uint64_t head_time_ms = 0;

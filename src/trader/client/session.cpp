@@ -162,7 +162,13 @@ void Session::watch_primary() {
     monitor_.on_transfer(transfer_time_);
     stall_prober_.on_progress(transfer_time_);
   }
-  const MonitorAction action = monitor_.poll(get_demand(), context_.get_now());
+  const Demand demand = get_demand();
+  const Instant now = context_.get_now();
+  // With many clients on a loop that is behind, probes and moves would put it further behind.
+  if (!leader_links_.is_enabled() && now >= monitor_.get_next_deadline(demand) && primary->has_unread_input() &&
+      monitor_.try_postpone_deadline(demand, now))
+    return;
+  const MonitorAction action = monitor_.poll(demand, now);
   if (action == MonitorAction::send_probe || action == MonitorAction::probe_all_validators) {
     // A move to another dead validator would delay the resent orders until their successors have passed them.
     const bool is_overdue = context_.get_now() > monitor_.get_frame_time() + block_interval_;
@@ -171,9 +177,20 @@ void Session::watch_primary() {
       leader_links_.probe_links();
     primary->send(protocol::StatusRequest{context_.head.get_height()});
   } else if (action != MonitorAction::none) {
-    on_close(*primary, {fmt::format("leaving validator {}: {}", *primary->get_validator(), describe_cause(action))});
-    if (action == MonitorAction::leave_stalled) resend_height_ = context_.head.get_height() + 1;
+    leave_primary(action);
   }
+}
+
+void Session::leave_primary(MonitorAction action) {
+  const LinkPtr primary = connector_.get_primary()->shared_from_this();
+  // Only a new primary makes the client send its orders again.
+  const bool is_resend_due = resend_height_.has_value();
+  on_close(*primary, {fmt::format("leaving validator {}: {}", *primary->get_validator(), describe_cause(action))});
+  if (action == MonitorAction::leave_stalled) resend_height_ = context_.head.get_height() + 1;
+  // If the client's own host or link delays the reply, it delays a handshake more, and a move would add to that load.
+  const bool is_silent = action == MonitorAction::leave_silent ||
+                         (action == MonitorAction::leave_unconfirmed && monitor_.is_probe_unanswered());
+  if (is_silent && !is_resend_due && !leader_links_.is_enabled()) connector_.retain_link(primary);
 }
 
 // The validator chooses when it sends, so a timer drives this check too. Results queue behind a long reply.
@@ -355,6 +372,12 @@ void Session::release_held_reads(Instant time) {
 void Session::read_account(const protocol::AccountId& account, protocol::AccountDetail detail,
                            std::function<void(Result<protocol::AccountSnapshot>)> on_read) {
   reader_.read_account(account, detail, await_current_head(std::move(on_read)));
+  request_poll();
+}
+
+void Session::read_last_heartbeat(const protocol::AccountId& account,
+                                  std::function<void(Result<protocol::AccountSnapshot>)> on_read) {
+  reader_.read_last_heartbeat(account, await_current_head(std::move(on_read)));
   request_poll();
 }
 

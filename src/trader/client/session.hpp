@@ -55,6 +55,8 @@ class Session final : public Client,
   void synchronize(std::function<void()> on_synchronized) override;
   void read_account(const protocol::AccountId& account, protocol::AccountDetail detail,
                     std::function<void(Result<protocol::AccountSnapshot>)> on_read) override;
+  void read_last_heartbeat(const protocol::AccountId& account,
+                           std::function<void(Result<protocol::AccountSnapshot>)> on_read) override;
   void subscribe_to_markets() override;
   void read_markets(std::function<void(Result<protocol::MarketsSnapshot>)> on_read) override;
   ClientStatus get_status() const override;
@@ -84,6 +86,7 @@ class Session final : public Client,
   std::function<void(Result<Snapshot>)> await_current_head(std::function<void(Result<Snapshot>)> on_read);
   // Delivers the reads that ended by `time`.
   void release_held_reads(Instant time);
+  void leave_primary(MonitorAction action);
   void adopt_primary(Link& link);
   // Orders cannot end in a halt, and the first heartbeat after it is pushed.
   bool avoids_handshakes() const;

@@ -200,6 +200,41 @@ TEST_F(HeartbeatTest, ALightClientStaysWithASlowValidatorOnlyInTheSecondsAfterAH
   EXPECT_EQ(trader.saved, trader.submitted);
 }
 
+TEST_F(HeartbeatTest, ALightClientKeepsItsConnectionIfEveryValidatorIsAsSlow) {
+  for (size_t index = 0; index < chain.validators.size(); ++index)
+    chain.loop.server_delays[ScriptedChain::get_port(index)] = 100ms;
+  for (int count = 0; count < 3; ++count) {
+    trader.submit(account);
+    ASSERT_TRUE(trader.wait_until_resolved());
+    EXPECT_EQ(trader.client->get_status().validator, 0);
+  }
+  EXPECT_EQ(trader.saved, trader.submitted);
+  // Only the first order starts an attempt to move.
+  EXPECT_THAT(trader.errors, ElementsAre(HasSubstr("a status request got no reply")));
+
+  chain.loop.server_delays = {{ScriptedChain::get_port(0), 1h}};
+  trader.submit(account);
+  chain.loop.run_for(250ms);
+  EXPECT_NE(trader.client->get_status().validator.value(), 0);
+}
+
+TEST_F(HeartbeatTest, LateRepliesDoNotProlongTheCheckForALag) {
+  for (int count = 0; count < 6; ++count) {
+    chain.loop.run_for(13s);
+    for (size_t index = 0; index < chain.validators.size(); ++index)
+      chain.loop.server_delays[ScriptedChain::get_port(index)] = 100ms;
+    trader.submit(account);
+    ASSERT_TRUE(trader.wait_until_resolved());
+    chain.loop.server_delays.clear();
+  }
+  ASSERT_EQ(trader.client->get_status().validator, 0);
+  ASSERT_THAT(trader.errors, SizeIs(6));
+  chain.validators[0].is_cut_off = true;
+  const Height height = make_update();
+  chain.loop.run_for(2s);
+  EXPECT_EQ(trader.update_heights.back(), height);
+}
+
 TEST_F(HeartbeatTest, AReportOfALostQuorumExcusesNoValidatorThatShowsNewBlocks) {
   chain.is_quorum_lost = true;
   chain.loop.run_for(3s);
@@ -401,6 +436,22 @@ TEST_F(HeartbeatTest, AFirstReadWaitsForAHeartbeatFromAfterTheStart) {
     EXPECT_GE(read_account(other).value().height, height);
   }
   EXPECT_EQ(other_frame_count, 0);
+}
+
+// C70.
+TEST_F(HeartbeatTest, AReadOfTheLastHeartbeatDoesNotWaitForTheNext) {
+  size_t earlier_count = 0;
+  for (uint64_t seed = 2; seed < 6; ++seed) {
+    chain.loop.run_for(230ms);
+    TestClient other(chain, seed);
+    other.add_account({make_test_key(0)});
+    const Height height = chain.get_height();
+    std::optional<Result<AccountSnapshot>> snapshot;
+    other.client->read_last_heartbeat(account, [&](const auto& result) { snapshot = result; });
+    ASSERT_TRUE(chain.loop.run_until([&] { return snapshot.has_value(); }, 30ms));
+    earlier_count += snapshot->value().height < height;
+  }
+  EXPECT_GT(earlier_count, 0);
 }
 
 // C37.

@@ -30,6 +30,11 @@ size_t count_skipped_orders(const Bundle& bundle, const ActionStream& stream) {
 
 Result<> Session::on_message(Link& link, protocol::ValidatorMessage& message) {
   request_poll();
+  if (connector_.try_restore_primary(link)) {
+    // The backoff also prolongs the check for a lag, so a validator must not be able to raise it and keep the client.
+    monitor_.decrease_backoff();
+    halt_monitor_.on_late_reply(context_.get_now(), std::bind_front(&Context::add_jitter, &context_));
+  }
   if (&link == connector_.get_primary()) {
     monitor_.on_frame(context_.get_now());
   } else {

@@ -180,6 +180,11 @@ class ThreadedTrader final : public Trader, public Listener {
         [&](const auto& done) { client_->read_account(account_id_, detail, done); });
   }
 
+  Result<protocol::AccountSnapshot> read_last_heartbeat() override {
+    return call<Result<protocol::AccountSnapshot>>(
+        [&](const auto& done) { client_->read_last_heartbeat(account_id_, done); });
+  }
+
   void subscribe_to_markets() override {
     call<bool>([&](const auto& done) {
       client_->subscribe_to_markets();

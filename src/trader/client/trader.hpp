@@ -91,6 +91,8 @@ class Trader {
   [[nodiscard]] Result<protocol::AccountSnapshot> read_account_summary() {
     return read_account(protocol::AccountDetail::summary);
   }
+  // See Client::read_last_heartbeat().
+  [[nodiscard]] virtual Result<protocol::AccountSnapshot> read_last_heartbeat() = 0;
   [[nodiscard]] virtual Result<protocol::MarketsSnapshot> read_markets() = 0;
   // Starts the calls of Listener::on_markets().
   virtual void subscribe_to_markets() = 0;
