@@ -29,8 +29,8 @@ test("C39, C45: cancel-all succeeds, and one validator proves its read, the mark
   assert.equal(balance.exitCode, 0, balance.errors);
 });
 
-test("C45: cancel-all lists its orders although it overtakes its read; known issue C70: but not an empty list", async (context) => {
-  // With over 256 accounts, a first read waits up to 0.9 s for a heartbeat, and the cancel only 0.1 s.
+test("C45, C70: cancel-all lists its orders, or none, without waiting for a heartbeat", async (context) => {
+  // With over 256 accounts, an account has a heartbeat every 0.9 s, and the cancel waits only 0.1 s for its read.
   const devnet = await Devnet.start("--traders", 300, "--markets", 1, "--observers", 0, "--proof-profile", "none");
   context.after(() => devnet.stop());
   const runCommand = async (trader, ...words) => {
@@ -48,10 +48,14 @@ test("C45: cancel-all lists its orders although it overtakes its read; known iss
     assert.equal((await runCommand(trader, "order", "cancel-all")).cancelled_orders.length, 1);
   }
   let trader = 3;
-  await waitUntil(
-    "an empty list is reported as null (C70)",
-    async () => (await runCommand(trader++, "order", "cancel-all")).cancelled_orders === null,
-  );
+  // A read that waits for a heartbeat precedes one cancel in five. On a loaded machine any read can be overtaken.
+  let emptyListCount = 0;
+  await waitUntil("6 lists in a row are empty and not null", async () => {
+    const { cancelled_orders: orders } = await runCommand(trader++ % 300, "order", "cancel-all");
+    assert.deepEqual(orders ?? [], []);
+    emptyListCount = orders === null ? 0 : emptyListCount + 1;
+    return emptyListCount === 6;
+  });
 });
 
 test("C62: if the only validator that answers has restarted in a halt, the error has its height and age", async (context) => {

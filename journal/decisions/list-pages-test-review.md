@@ -5,7 +5,7 @@ An independent tester (a model) compared the tests of both SDKs and the terminal
 | Earlier test | Finding | Action |
 |---|---|---|
 | `LaggingValidatorTest.NoReadIsOlderThanTheResumedHeight` | Deleted without a successor, although the rule remains | Restored unchanged. It passes |
-| Terminal, "cancel-all succeeds without any confirmed read" | The successor accepts either result, so nothing made the cancel overtake its read | A new test on 300 accounts does. It showed that an empty list is now nearly always `null` (C70, open). A failed read is checked only in `order_events_test.cpp` |
+| Terminal, "cancel-all succeeds without any confirmed read" | The successor accepts either result, so nothing made the cancel overtake its read | A new test on 300 accounts does. It showed that an empty list is now nearly always `null` ([C70](../bugs/c70-cancel-all-waits-for-a-heartbeat.md)). A failed read is checked only in `order_events_test.cpp` |
 | `StateViewsTest.AViewOmitsTheOrdersPastTheLimit` | It bounded a block's work. The successors do not | [C67](../bugs/c67-deferred-cancel-lists-every-block.md) is fixed. C68 has a test that is expected to fail |
 | "Outvoted" forgeries of a balance, a height and a copy, in both SDKs | The successors reject the same forgeries, and also forged, missing and truncated pages | None |
 | `AHaltWithOneValidatorLeftGivesTheLastConfirmedState` and its TypeScript twin | An honest lone validator now answers, and a forging one causes an error with height and age. No answer is wrong | None |

@@ -126,7 +126,7 @@ Result<Report> cancel_order(Session& session, ClientOrderId id, const std::optio
 Result<Report> cancel_all_orders(Session& session, const std::optional<std::string>& market_name) {
   const CancelAll action{TUVALO_TRY(find_market_filter(session, market_name))};
   // Only the report needs the open orders, so the cancel waits for them only briefly.
-  std::future<Result<AccountSnapshot>> read = session.start_account_read();
+  std::future<Result<AccountSnapshot>> read = session.start_heartbeat_read();
   read.wait_for(100ms);
   client::OrderProgress progress = TUVALO_TRY(session.execute(action, HaltPolicy::send));
   const auto fail_report = [&](std::string_view cause) {
@@ -135,12 +135,13 @@ Result<Report> cancel_all_orders(Session& session, const std::optional<std::stri
                       cause);
   };
   const SavedAction saved = session.get_saved_action();
-  const std::optional<AccountSnapshot> snapshot = choose_initial_snapshot(read.get(), saved);
+  const std::optional<AccountSnapshot> snapshot = choose_initial_snapshot(read.get(), session.get_updates(), saved);
   if (!snapshot) {
     Report report = describe_finality(progress);
     report.insert(
         {{"cancelled_orders", nullptr},
-         {"note", "any open orders were cancelled; they are not listed, because the cancel overtook their read"}});
+         {"note",
+          "any open orders were cancelled; they are not listed, because no validator proved them before the cancel"}});
     return report;
   }
   std::optional<std::vector<TradingEvent>> events;

@@ -71,8 +71,13 @@ std::optional<std::vector<TradingEvent>> collect_cancellations(const AccountSnap
   return cancellations;
 }
 
-std::optional<AccountSnapshot> choose_initial_snapshot(Result<AccountSnapshot> read, const SavedAction& action) {
-  if (read && read->height < action.update.height) return std::move(*read);
+std::optional<AccountSnapshot> choose_initial_snapshot(Result<AccountSnapshot> read,
+                                                       std::span<const AccountUpdate> updates,
+                                                       const SavedAction& action) {
+  if (read && read->height < action.update.height) {
+    const auto next = std::ranges::upper_bound(updates, read->height, {}, &AccountUpdate::height);
+    if (next != updates.end() && next->previous_height <= read->height) return std::move(*read);
+  }
   // A cancel is deferred as a whole, so an outcome with an event has them all.
   if (action.outcome.event_count == 0) return std::nullopt;
   return AccountSnapshot{action.update.height - 1};

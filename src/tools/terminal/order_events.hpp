@@ -21,9 +21,10 @@ std::optional<std::vector<protocol::TradingEvent>> collect_cancellations(
     const protocol::AccountSnapshot& snapshot, std::span<const protocol::AccountUpdate> updates,
     const SavedAction& action, std::optional<protocol::MarketId> market);
 
-// The snapshot from which collect_cancellations() finds every event of the CancelAll `action`. Nothing if `read` does
-// not precede the action, and its events may have been deferred.
+// The snapshot from which collect_cancellations() finds every event of the CancelAll `action`. Nothing if its events
+// may have been deferred, and `read` does not precede it or `updates` lacks an update between the two.
 std::optional<protocol::AccountSnapshot> choose_initial_snapshot(Result<protocol::AccountSnapshot> read,
+                                                                 std::span<const protocol::AccountUpdate> updates,
                                                                  const SavedAction& action);
 
 }  // namespace tuvalo::terminal

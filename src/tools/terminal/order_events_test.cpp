@@ -35,12 +35,22 @@ TEST(OrderEvents, ACancelAllAwaitsExactlyTheOrdersThatWereOpenWhenItExecuted) {
 
 TEST(OrderEvents, OnlyAnOutcomeWithEventsIsCompleteWithoutAnEarlierSnapshot) {
   SavedAction action{{.height = Height(2)}, {}};
-  EXPECT_TRUE(choose_initial_snapshot(AccountSnapshot{Height(1)}, action));
-  EXPECT_FALSE(choose_initial_snapshot(AccountSnapshot{Height(2)}, action));
-  EXPECT_FALSE(choose_initial_snapshot(make_error("timeout"), action));
+  const std::vector updates{action.update};
+  EXPECT_TRUE(choose_initial_snapshot(AccountSnapshot{Height(1)}, updates, action));
+  EXPECT_FALSE(choose_initial_snapshot(AccountSnapshot{Height(2)}, updates, action));
+  EXPECT_FALSE(choose_initial_snapshot(make_error("timeout"), updates, action));
   action = {{.height = Height(2), .events = {make_cancelled(1)}}, {.event_count = 1}};
-  const AccountSnapshot snapshot = choose_initial_snapshot(make_error("timeout"), action).value();
+  const AccountSnapshot snapshot = choose_initial_snapshot(make_error("timeout"), updates, action).value();
   EXPECT_EQ(collect_cancellations(snapshot, std::vector{action.update}, action, 0), action.update.events);
+}
+
+TEST(OrderEvents, ASnapshotThatPrecedesAnUndeliveredUpdateIsNotUsed) {
+  const std::vector<AccountUpdate> updates{{.height = Height(7), .previous_height = Height(5)},
+                                           {.height = Height(9), .previous_height = Height(7)}};
+  const SavedAction action{updates.back(), {}};
+  EXPECT_FALSE(choose_initial_snapshot(AccountSnapshot{Height(4)}, updates, action));
+  EXPECT_TRUE(choose_initial_snapshot(AccountSnapshot{Height(5)}, updates, action));
+  EXPECT_TRUE(choose_initial_snapshot(AccountSnapshot{Height(7)}, updates, action));
 }
 
 }  // namespace

@@ -107,10 +107,8 @@ Result<protocol::AccountSnapshot> Session::read_account_summary() {
   return require_markets(TUVALO_TRY(trader_->read_account_summary()));
 }
 
-std::future<Result<protocol::AccountSnapshot>> Session::start_account_read() {
-  // A first read can wait 0.9 s for a heartbeat.
-  return std::async(std::launch::async,
-                    [this] { return trader_->read_account(protocol::AccountDetail::with_open_orders); });
+std::future<Result<protocol::AccountSnapshot>> Session::start_heartbeat_read() {
+  return std::async(std::launch::async, [this] { return trader_->read_last_heartbeat(); });
 }
 
 Result<> Session::require_live_chain() {
@@ -183,6 +181,11 @@ std::string Session::explain_refusal(const protocol::AccountOperation& operation
 SavedAction Session::get_saved_action() const {
   const std::lock_guard lock(update_mutex_);
   return saved_action_.value();
+}
+
+std::vector<protocol::AccountUpdate> Session::get_updates() const {
+  const std::lock_guard lock(update_mutex_);
+  return updates_;
 }
 
 bool Session::wait_for_updates(const std::function<bool(std::span<const protocol::AccountUpdate>)>& is_complete) {

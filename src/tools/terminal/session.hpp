@@ -60,8 +60,8 @@ class Session : private client::Listener {
   [[nodiscard]] Result<protocol::AccountSnapshot> read_account(
       protocol::AccountDetail detail = protocol::AccountDetail::with_open_orders);
   [[nodiscard]] Result<protocol::AccountSnapshot> read_account_summary();
-  // Does not block, and does not check the snapshot's markets.
-  std::future<Result<protocol::AccountSnapshot>> start_account_read();
+  // Starts Trader::read_last_heartbeat(). Does not check the snapshot's markets.
+  std::future<Result<protocol::AccountSnapshot>> start_heartbeat_read();
   // Reads the markets again if `id` was listed after the last read.
   [[nodiscard]] Result<> require_market(protocol::MarketId id);
   // Fails if the chain is stalled.
@@ -84,6 +84,8 @@ class Session : private client::Listener {
   void mark_outcome_unknown() { is_outcome_unknown_ = true; }
   // Requires that an action has been saved.
   SavedAction get_saved_action() const;
+  // Those delivered so far, in order.
+  std::vector<protocol::AccountUpdate> get_updates() const;
   // Passes all the account's updates since the login until `is_complete` returns true. Returns false on timeout.
   bool wait_for_updates(const std::function<bool(std::span<const protocol::AccountUpdate>)>& is_complete);
 
