@@ -35,7 +35,19 @@ certificate, and a validator that restarts alone in a halt would have no proof.
 - A sum of hashes can be forged with Wagner's algorithm. A lattice hash has 2 KB per account, and a curve point costs more than the order.
 - A commitment on request, by an action or a record, fails in a halt, which is when a maker most needs the list.
 
-So the request offsets, the certificate relay and the refusal search stay too. No registered client uses them unless it makes such a read, or the chain halts.
+Pages also removed the request offsets. The certificate relay stays for reads in a halt.
+
+### Why the refusal search stays
+
+The plan was to delete it. It finds the refusals of an account that is **not registered** ([K14](../bugs/k14-unregistered-refusal.md)), and heartbeats cannot prove those:
+
+- Such an account has no state, so no heartbeat, and no later update links to the refusal. After a registration, the first update has `previous_height` 0, and heartbeats name only updates from then on.
+- The refusal is a leaf of its block's update tree. The leaves are salted, and a result proves no absence from that tree. So only a third of stake can say that the 41 blocks of an action's life hold none.
+- Recording the refusal in the state would let any key grow the state without a deposit.
+
+Without the search, a refused registration or early order whose push was lost would end as `dropped`, and lose its reason. `RefusalSearchTest.FindsAnOutcomeThatNoDropStatementNames` and
+`FindsAnOutcomeBelowADeliveredUpdate` check those two cases. It costs registered accounts nothing: an order that left after the registration starts no search
+(`DownloadsNothingForAnOrderThatFollowedTheRegistration`).
 
 ### A validator that shows an old chain
 
