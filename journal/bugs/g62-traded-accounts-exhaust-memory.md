@@ -26,8 +26,34 @@ One validator, proof profile `none`, 3 cores of a busy machine, one run each:
 
 The title's figures are extrapolated from the first three rows. In the last 250,000 orders of the first run with 5,000 accounts, 1,100 got errors whose codes were not recorded, at a load average of 80. The second had none.
 
-**What is left.** An account with an archive still costs 300 to 400 KB, and the total was still rising at 250 orders each, so 5,000 accounts with longer histories probably exceed 2 GB. The cause
-of that rise was not found: a heap profile did not finish. The readers of the small table files are the first suspect. The summaries of pages grow by about 5 bytes an order.
-One background thread writes all archives, and rows stay in memory while it lags.
+## The memory still rose
 
-**Tests.** `DatabaseTest.*`, and the hosted account of `tests/gateway/gateway_archive.test.js`.
+The total was still rising at 250 orders each. The guess was the readers of the small table files, and it was wrong: they had 50 MB. jemalloc's heap profile of 1,757 MB showed that the archives lagged.
+
+| Cause | MB | Fix |
+|---|---|---|
+| One thread at the lowest priority wrote all archives. Rows stayed in memory, and so did their copies in its queue | About 550, and 376 | Eight threads at normal priority. A hosted database writes no log, and waits for its flush |
+| Nothing limited that lag | | Past 500,000 rows of a list in the process, an account that waits for its archive gets -1008 for actions that add risk |
+| Hash tables kept the size of their largest burst | 226 | They shrink after an archival, or once they are empty |
+| So did the journal's two write buffers | 100 | A write frees them |
+| Each page had a summary in memory, about 5 bytes an order | 6, without a bound | `PageIndex`, a tree whose complete nodes are in the archive. At most 8 summaries of a list and level stay in memory |
+| A start or a compaction reads a journal file whole, 16 at a time | Up to 1,024, computed | A hosted journal is compacted at 4 MiB instead of 64 |
+
+The changes were measured only together. One flat list of merged summaries was not built: a query of an old order would read thousands of batches on the shared loop.
+
+`VALIDATOR_COUNT=1 node tests/gateway/measure_accounts.js 5000 100 ORDER_COUNT...`, proof profile `none`, one run each. No order got an error.
+
+| Code | Machine | Filled orders each | Peak memory, MB | Disk, MB | Processor time for those orders, s |
+|---|---|---|---|---|---|
+| Before | 2 cores of a busy machine | 250 | 1,816, and 1,971 after a restart | 619 | 54 |
+| After | The same | 250 | 1,045 | 997 | 89 |
+| After | 32 idle vCPUs (AMD EPYC) | 250 | 1,016 | 997 | 152 |
+| | | 500 | 1,073 | 1,954 | 280 |
+| | | 1,000 | 1,196 | 3,692 | 508 |
+| | | 2,000 | 1,249 | 7,071 | 1,024 |
+| | | 2,500 | 1,277, and 1,043 after a restart of 22 s | 8,809 | 1,242 |
+
+The earlier code used less processor time and disk because it had not yet archived most rows. What remains is 90 KB for each account's RocksDB, its table readers (at most 32), a shared cache of 128 MiB and the rows.
+Open orders, and ended ones whose fills an outage has left unknown, stay in memory without a limit for the process.
+
+**Tests.** `DatabaseTest.*`, `PageIndexTest.*`, `OrderStoreTest.ABurstLeavesNoLargeTables`, the simulator's `RowsInMemoryStayBoundedWhileTheArchiveLags`, and the hosted account of `tests/gateway/gateway_archive.test.js`.
