@@ -15,6 +15,7 @@ import { devnet, expected, validators } from "./release_sample_testing.js";
 let gateway;
 
 sample.defineRestartTests("0.3.0");
+sample.defineMigrationTest();
 
 sample.defineStoredDataTests();
 

@@ -4,6 +4,7 @@ import { test } from "node:test";
 import * as sample from "./release_sample_testing.js";
 
 sample.defineRestartTests("0.4.0");
+sample.defineMigrationTest();
 sample.defineStoredDataTests();
 sample.defineStateFileTests();
 

@@ -7,6 +7,7 @@ import { SharedGateway } from "../gateway/shared_gateway.js";
 import * as sample from "./release_sample_testing.js";
 
 sample.defineRestartTests("0.5.0");
+sample.defineMigrationTest();
 sample.defineStoredDataTests();
 sample.defineStateFileTests();
 

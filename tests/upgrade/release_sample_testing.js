@@ -71,7 +71,10 @@ export function defineRestartTests(release) {
       assert.equal((await observations.fetchJson(`${node.http_url}/v1/chain`)).chain_id, expected.chainId);
     }
   });
+}
 
+/** Defines the test that follows `defineRestartTests` for a sample of protocol version 1, 2 or 3. */
+export function defineMigrationTest() {
   test("the epoch of 72,000 blocks ends without a vote, and every node continues on version 4", async () => {
     const staking = await waitUntil("version 4 has started", async () => {
       const reply = await observations.fetchJson(`${validators[0].http_url}/v1/staking`);
@@ -175,7 +178,8 @@ export async function checkGatewayTrading(gateway) {
   for (const validator of validators) assert.equal(await readMetric(validator, "result_mismatches_total"), 0);
 }
 
-/** The sample holds its deposit's account id in hexadecimal. */
+/** A sample of release 0.5.0 or earlier holds its deposit's account id in hexadecimal. */
 export function formatStoredDeposit() {
+  if (expected.deposit.account.startsWith("tuvalo1")) return expected.deposit;
   return { ...expected.deposit, account: formatAccountId(Buffer.from(expected.deposit.account, "hex")) };
 }

@@ -1,19 +1,16 @@
-// Writes tests/samples/release-VERSION.tar.xz: a devnet of an earlier release that was killed under load, and what
-// that release shows after it restarts a copy. Run it with a built checkout of that release:
-//
-//   TUVALO_PROGRAM=OLD/build/release/bin/tuvalo node tests/upgrade/write_sample.js OLD/sdk/typescript/dist/index.js
-//
-// Set the clock to 2025-01-01 00:59:42 UTC first. That precedes every test host's clock, and a funding settlement.
+// Writes tests/samples/release-VERSION.tar.xz: a devnet of this release that was killed under load, and what it shows
+// after a copy restarts. scripts/write-release-sample runs it with the clock set back.
 import assert from "node:assert/strict";
 import { cp, readFile, readlink, rm, symlink, writeFile } from "node:fs/promises";
-import { basename, join, resolve } from "node:path";
+import { basename, join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
+
+import { formatAccountId, parseKeyFile, Trader } from "@tuvalo/sdk";
 
 import { GatewayDevnet } from "../gateway/gateway_devnet.js";
 import { Devnet, runProgram, runTuvalo } from "../harness/devnet.js";
 import * as observations from "../harness/observations.js";
 
-const { parseKeyFile, Trader } = await import(resolve(process.argv[2]));
 const [release] = (await runTuvalo("--version")).match(/\d+\.\d+\.\d+/);
 
 // The genesis fixes the ports. These are below the range from which other devnets choose.
@@ -89,7 +86,16 @@ function submitAction(trader) {
     { kind: "transferIsolatedMargin", market, amount: drawElement(-50_000_000n, 50_000_000n) },
     { kind: "withdraw", amount: 20_000_000n, destination: new Uint8Array(32).fill(drawInteger(2), 12) },
   );
+  // These orders change with time or the mark, so the accounts that tests compare, which are on market 0, have none.
+  const extendedActions = [
+    () => place({ price: drawPrice(40), pegOffset: drawElement(-20n, 20n) }),
+    () => place({ price: drawPrice(40), expiryTimeMs: BigInt(Date.now() + drawElement(2_000, 60_000)) }),
+    () => place({ price: drawPrice(40), takeProfitPrice: drawPrice(300), stopLossPrice: drawPrice(300) }),
+    () => place({ type: "market", trigger: "trailing_stop", trailingBps: 100 }),
+    () => client.submitOperation({ kind: "setMakerProtection", market, windowMs: 1_000, maxSize: 0n, maxFillCount: 9 }),
+  ];
   drawElement(
+    ...(market === 1 ? extendedActions : []),
     ...Array(5).fill(placeLimit),
     () => place({ type: "market" }),
     () =>
@@ -110,14 +116,15 @@ async function setPrice(market, price) {
   await chain.setPrice(market, Number(price));
 }
 
-async function runLoad(markets, lastHeight) {
+async function runLoad(markets, burstCount) {
   const active = traders.filter((trader) => markets.includes(trader.market));
-  for (let height = await chain.getHeight(); height < lastHeight; height += BURST_INTERVAL_BLOCKS) {
-    await chain.waitForHeight(height);
+  const firstHeight = await chain.getHeight();
+  for (let burstIndex = 0; burstIndex < burstCount; ++burstIndex) {
+    await chain.waitForHeight(firstHeight + burstIndex * BURST_INTERVAL_BLOCKS);
     const { market, signer } = drawElement(...active);
     await Promise.all([
       setPrice(market, (firstPrices[market] * BigInt(940 + drawInteger(120))) / 1_000n),
-      attestDeposit({ account: Buffer.from(signer.accountId).toString("hex"), amount: 700_000_000 }),
+      attestDeposit({ account: formatAccountId(signer.accountId), amount: 700_000_000 }),
     ]);
     for (let count = 0; count < 150; ++count) submitAction(drawElement(...active));
   }
@@ -176,25 +183,28 @@ try {
   for (const { client, market } of [traders[1], traders[6]]) {
     client.submitOperation({ kind: "setMarginMode", market, mode: "isolated" });
   }
-  const withdrawal = await observations.runAsTrader(devnet, 0, "withdraw", 250, "--destination", "ab".repeat(20));
-  await Promise.all([runLoad([0, 1], 78), runOperators()]);
+  const [withdrawal] = await Promise.all([
+    observations.runAsTrader(devnet, 0, "withdraw", 250, "--destination", "ab".repeat(20)),
+    observations.runAsTrader(devnet, 5, "transfer", 100, "--to", formatAccountId(traders[7].signer.accountId)),
+  ]);
+  await Promise.all([runLoad([0, 1], 4), runOperators()]);
   await setPrice(0, firstPrices[0]);
   const gateway = await chain.startGateway(GATEWAY_TRADER);
   const gatewayOrders = await placeGatewayOrders(gateway);
   const stateOptions = ["--state-file", join(devnet.directory, "history-state")];
   await Promise.all([
-    runLoad([1], 92),
+    runLoad([1], 2),
     observations.readStatement(devnet, observers[0], TRADERS_PER_MARKET, ...stateOptions),
   ]);
-  await runLoad([1], (await chain.getHeight()) + 1);
+  await runLoad([1], 1);
   await lockWithoutFinality();
 
   for (const { pid } of [...validators, ...observers, gateway]) process.kill(pid, "SIGKILL");
   const killTimeMs = Date.now();
   for (const { client } of traders) client.close();
   await devnet.runCommand("down");
-  // Updates take 32 KiB per block and do not compress. Two validators lose theirs, as if their retention had ended.
-  for (const { data_dir: directory } of validators.slice(2))
+  // Updates take 32 KiB per block and do not compress. Three validators lose theirs, as if their retention had ended.
+  for (const { data_dir: directory } of validators.slice(1))
     await rm(join(directory, "results/updates"), { recursive: true });
   const sampleDirectory = join(devnet.scratchDirectory, "sample");
   await cp(devnet.directory, join(sampleDirectory, "devnet"), { recursive: true });
@@ -220,10 +230,12 @@ try {
     expected.statements.push(entries.filter((entry) => entry.height <= lastHeight));
     if (traders[index]?.market !== 1) expected.accounts[index] = await observations.readAccount(devnet, index);
   }
+  await devnet.runCommand("down");
   await writeFile(join(sampleDirectory, "expected.json"), JSON.stringify(expected));
   const excluded = ["log", "LOG", "process.toml", "devnet.json"].map((name) => `--exclude=${name}`);
   await runProgram("tar", [
-    "-cSJf",
+    "--use-compress-program=xz -9",
+    "-cSf",
     observations.getSamplePath(release),
     "-C",
     sampleDirectory,
