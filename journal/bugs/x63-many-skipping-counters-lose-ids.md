@@ -1,12 +1,23 @@
-# X63: many interleaved counters that skip ids lose a few (open)
+# X63: many interleaved counters that skip ids lost a few
 
 **Found by** an independent tester (a model), on the exchange library. Release 0.5.0 has it too.
 
-**How it shows.** A search covered 2 to 16 counters, 100 to 10,000 USD and 1 to 50 orders a block. In 4 of 243 layouts, 36 to 138 of 80,000 new ids got `client_order_id_too_old`.
+**How it showed.** A search covered 2 to 16 counters, 100 to 10,000 USD and 1 to 50 orders a block. In 4 of 243 layouts, 36 to 138 of 80,000 new ids got `client_order_id_too_old`.
 All four had 10 or 12 counters that skip a tenth of their ids. No id executed twice.
 
-**Cause.** Not established. In a related case, the end of a slow counter made a multiple of the step look likelier than the step, and such series filled the account's 32.
+**Cause.** The candidate steps of a window are the distances from its first run to the next 16, divided by 1, 2 and 3. Where ids are skipped, the true step can be missing while a multiple
+is a candidate. A multiple describes the ids equally well, but takes several series for each counter. In the failing seed, counters of step 100 had 12 series of step 200 and 15 of step 300.
+That filled the account's 32, so the slowest counters got none and their gaps closed. An earlier guess had blamed the end of a slow counter.
 
-**Workaround.** Give each client a range of ids of its own.
+It needs a compaction at an unlucky moment: without the periodic one of every 1,024 blocks, none of 1,728 histories failed.
 
-**Test.** `ClientOrderIds.KnownIssueX63EightCountersWithManyRefusalsLoseSomeIds` is expected to fail.
+**Fix.** The chosen step is divided by 2, 3, 5 and 7 for as long as the result describes the window equally well. This is a rule of protocol version 4.
+
+| Histories of 10,000 ids, on `UsedIds` alone | With a refused id: before | After |
+|---|---|---|
+| 4,500: 5 to 16 counters, 2 to 20% skipped, three steps | 17 | 0 |
+| 2,880 that were drawn after the fix: 3 to 16 counters, 5 to 50% skipped, four steps | 17 | 0 |
+
+The search still samples, so these numbers are no proof for every pattern. A miss refuses a new id and never accepts a used one.
+
+**Test.** `ClientOrderIds.EightCountersWithManyRefusalsKeepTheirIds`.

@@ -1,6 +1,4 @@
 // A resent order executes at most once, and the ids that clients will use next stay available.
-#include <gtest/gtest-spi.h>
-
 #include <random>
 
 #include "exchange/assertions_testing.hpp"
@@ -210,17 +208,14 @@ TEST_F(ClientOrderIds, InterleavedCountersOfABusyAccountWithLittleCollateralKeep
   }
 }
 
-TEST_F(ClientOrderIds, KnownIssueX63EightCountersWithManyRefusalsLoseSomeIds) {
-  int64_t refused_count = 0;
+// X63.
+TEST_F(ClientOrderIds, EightCountersWithManyRefusalsKeepTheirIds) {
   for (uint64_t seed = 0; seed < 24; ++seed) {
     start_trading();
-    for (const ClientOrderId id : make_interleaved_ids(100, 8, 20, seed)) {
-      refused_count += use_id(id) == "ok" ? 0 : 1;
-      advance_block(0);
-    }
+    const auto ids = make_interleaved_ids(100, 8, 20, seed);
+    use_ids(ids);
+    expect_refusals(ids);
   }
-  EXPECT_LT(refused_count, 1'000);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused_count, 0) << "X63: new ids are refused", "X63: ");
 }
 
 TEST_F(ClientOrderIds, EachCancelBlocksAnUnusedIdFor40Blocks) {

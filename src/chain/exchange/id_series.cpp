@@ -24,6 +24,11 @@ constexpr int64_t probes_per_merge = 512;
 
 using Ids = boost::container::static_vector<ClientOrderId, max_counter_count>;
 
+struct CounterSet {
+  uint64_t step = 1;
+  uint64_t count = 1;
+};
+
 // Empty if no series can hold `run`.
 Ids list_ids(const IdRun& run) {
   if (run.uncertain_count > 0 || run.last - run.first >= max_counter_count) return {};
@@ -105,17 +110,25 @@ uint64_t SeriesBuilder::find_step(std::span<const IdRun> window) {
 
   uint64_t id_count = 0;
   for (const IdRun& run : window) id_count += list_ids(run).size();
-  uint64_t best_step = 1;
-  uint64_t best_count = 1;
+  // Whether `larger` leaves enough more ids unused than `smaller` does.
+  const auto is_better = [&](const CounterSet& larger, const CounterSet& smaller) {
+    const uint64_t old_share = smaller.count * larger.step;
+    const uint64_t share = larger.count * smaller.step;
+    return share < old_share && id_count * (old_share - share) >= min_excluded_id_count * old_share;
+  };
+  CounterSet best;
   for (const uint64_t step : steps) {
-    const uint64_t count = count_residues(window, step);
-    const uint64_t old_share = best_count * step;
-    const uint64_t share = count * best_step;
-    if (share >= old_share || id_count * (old_share - share) < min_excluded_id_count * old_share) continue;
-    best_step = step;
-    best_count = count;
+    if (const CounterSet candidate{step, count_residues(window, step)}; is_better(candidate, best)) best = candidate;
   }
-  return best_step;
+  // Every sampled distance can be a multiple of the step. That multiple would take several series for each counter.
+  for (const uint64_t factor : {2, 3, 5, 7}) {
+    while (best.step % factor == 0 && best.step > factor) {
+      const CounterSet reduced{best.step / factor, count_residues(window, best.step / factor)};
+      if (is_better(best, reduced)) break;
+      best = reduced;
+    }
+  }
+  return best.step;
 }
 
 // The series that contains `id`, or else the one with the largest step that is within `max_distance` steps of it.
