@@ -300,3 +300,4 @@ No earlier set had verifier hosts, so the `standard` proof has never run at this
 1. Set 9, with two verifier hosts for each validator: is 150,000 orders/s carried, and what do the checks add to finality and to refusals? Where do the worst 2 s under kills and 40,000 clients stand?
 2. Set 10: how do the finished release, release 0.5.0 and the probe compare in turn, in runs of 60 s? Does a run with a power loss on every validator pass `check --strict`?
 3. Between them, without verifier hosts: single kills cost 6.5 ms on one machine and up to 225 ms in set 9. What do the slow orders wait for? A traced build answers that for kills and pauses.
+4. In set 9 the 40,000 light clients fell into a reconnect storm, which needs starved hosts and real links. Do the changes against it end that storm?
