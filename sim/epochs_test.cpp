@@ -1,6 +1,8 @@
 // Directed scenarios on whole validators: changes of the validator set, its keys and the epoch.
+#include "protocol/limits.hpp"
 #include "sim/byzantine.hpp"
 #include "sim/cluster_testing.hpp"
+#include "sim/load_generator.hpp"
 #include "sim/operators.hpp"
 
 namespace tuvalo::sim {
@@ -207,6 +209,34 @@ TEST_F(Epochs, ATlsKeyWithoutAValidEndorsementGetsNoFrame) {
   EXPECT_EQ(count_frames(chain_id, {2}, UINT64_MAX), 0) << "of another TLS key";
   EXPECT_EQ(count_frames(node::verifier_scope, tls_key, UINT64_MAX), 0) << "for verifiers";
   EXPECT_GT(count_frames(chain_id, tls_key, UINT64_MAX), 0);
+}
+
+// See journal/bugs/k42-stuck-lane-accuses-clients.md.
+TEST_F(Epochs, BatchesThatOutliveTheirKeyAccuseNoClient) {
+  start();
+  LoadGenerator generator(*cluster, 40, 0);
+  ASSERT_TRUE(wait_until([&] { return generator.is_registered(); }));
+  bool is_lane_stuck = true;
+  std::set<std::string_view> disconnect_reasons;
+  cluster->fabric.edit_conditions(0).filter = [&](HostId, uint16_t server_port, const net::SharedFrame& frame) {
+    if (server_port == client_port) {
+      const auto message = decode<protocol::ValidatorMessage>(*frame);
+      if (const auto* disconnect = message ? std::get_if<protocol::Disconnect>(&*message) : nullptr)
+        disconnect_reasons.insert(get_name(disconnect->reason));
+    }
+    const bool is_batch = holds_message<lanes::Message, lanes::BatchMessage>(*frame, server_port) ||
+                          holds_message<lanes::Message, lanes::BatchReply>(*frame, server_port);
+    return is_batch && is_lane_stuck ? nullptr : frame;
+  };
+  generator.set_rate(20);
+  ASSERT_TRUE(wait_for_epochs(protocol::max_batch_age_epochs + 2));
+  is_lane_stuck = false;
+  ASSERT_TRUE(wait_for_epochs(1));
+  generator.set_rate(0);
+  expect_clean_history();
+  EXPECT_THAT(disconnect_reasons, testing::ElementsAre("batch_abandoned"));
+  EXPECT_EQ(generator.get_unresolved_count(), 0);
+  cluster->fabric.edit_conditions(0).filter = nullptr;
 }
 
 // The parameter is the error of validator 2's clock in days. No block is final without that validator.

@@ -193,6 +193,9 @@ void LaneService::on_rejection(const verification::RejectEnvelopes& rejection) {
   const auto finalized = std::ranges::find(own_batches_, rejection.batch->header.hash, &OwnBatch::digest);
   if (finalized != own_batches_.end()) token = finalized->token;
   if (!token) return;
+  // A batch that was signed again after its key's last epoch is invalid whatever its senders' proofs and signatures.
+  if (!execution::uses_key(*rejection.batch, protocol::Epoch(rejection.batch->body.orders.entries.key_epoch)))
+    return ingress_.post([token](ingress::Ingress& ingress) { ingress.on_abandoned(*token); });
   ingress_.post(
       [token, verdict = rejection.verdict](ingress::Ingress& ingress) { ingress.on_verdict(*token, verdict); });
 }
