@@ -57,8 +57,14 @@ void LoadGenerator::on_sequenced(const client::OrderRef& order, const client::Pr
   records_[order.tag].sequencing_delay = scheduler_.get_now() - records_[order.tag].send_time;
 }
 
-void LoadGenerator::on_refused(const client::OrderRef& order, protocol::AdmissionRefusal /*reason*/) {
-  if (is_registered_) records_[order.tag].is_refused = true;
+void LoadGenerator::on_refused(const client::OrderRef& order, protocol::AdmissionRefusal reason) {
+  if (!is_registered_) return;
+  records_[order.tag].is_refused = true;
+  records_[order.tag].is_refused_as_expired |= reason == protocol::AdmissionRefusal::expired;
+}
+
+void LoadGenerator::on_dropped(const client::OrderRef& order) {
+  if (is_registered_) records_[order.tag].is_dropped = true;
 }
 
 void LoadGenerator::on_saved(const client::OrderRef& order, const client::Saved& saved) {

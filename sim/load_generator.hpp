@@ -13,6 +13,8 @@ struct LoadRecord {
   std::optional<Duration> finality_delay;
   Duration preconfirmation_delay = Duration::max();
   Duration sequencing_delay = Duration::max();
+  bool is_refused_as_expired = false;
+  bool is_dropped = false;
   protocol::Round sequenced_round{};
   protocol::Height saved_height{};
 };
@@ -50,6 +52,7 @@ class LoadGenerator final : client::Listener {
     is_funded_ |= update.balance.value > 0;
   }
   void on_refused(const client::OrderRef& order, protocol::AdmissionRefusal reason) override;
+  void on_dropped(const client::OrderRef& order) override;
   void on_saved(const client::OrderRef& order, const client::Saved& saved) override;
 
   Scheduler& scheduler_;

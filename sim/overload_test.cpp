@@ -444,14 +444,23 @@ class OverloadWithFaults : public Overload {
     return cluster->scheduler.get_now() - heal_time;
   }
 
-  // Each of three hot clients loses its validator three times.
-  void run_moving_clients() {
-    start(0.9);
+  void pause_under_overload(HostId host) {
+    cluster->hosts[host].conditions.paused_until = cluster->scheduler.get_now() + 700ms;
     offer_load(2, 1s);
-    for (const HostId host : {0, 1, 2}) {
-      cluster->hosts[host].conditions.paused_until = cluster->scheduler.get_now() + 700ms;
-      offer_load(2, 1s);
-    }
+  }
+
+  // After start(0.9), each of three hot clients loses its validator up to three times.
+  void run_moving_clients() {
+    offer_load(2, 1s);
+    for (const HostId host : {0, 1, 2}) pause_under_overload(host);
+  }
+
+  bool has_dropped_a_preconfirmed_order() const {
+    return std::ranges::any_of(generators, [](const LoadGenerator& generator) {
+      return std::ranges::any_of(generator.get_records(), [](const LoadRecord& record) {
+        return record.is_dropped && record.preconfirmation_delay != Duration::max();
+      });
+    });
   }
 
   void set_regional_delays() {
@@ -481,16 +490,37 @@ TEST_F(OverloadWithFaults, KnownIssueK37FullLinksDelayResultsAfterAPartition) {
 
 TEST_F(OverloadWithFaults, HotClientsThatMoveLoseNoPreconfirmedOrder) {
   limited_stage = Stage::verification;
+  start(0.9);
   run_moving_clients();
   EXPECT_EQ(count_late_refusals(2s), 0);
   resolve_orders();
 }
 
-TEST_F(OverloadWithFaults, KnownIssueK37PausesOnOverloadedLinksOutlastTheLoad) {
+TEST_F(OverloadWithFaults, PressureEndsAfterPausesOnOverloadedLinks) {
+  start(0.9);
+  run_moving_clients();
+  offer_load(0.2, 2500ms);
+  EXPECT_EQ(count_late_refusals(5s), 0);
+  EXPECT_EQ(cluster->checker.get_violation(), "");
+}
+
+// The limit on promises follows the configured rate of the links.
+TEST_F(OverloadWithFaults, KnownIssueK37PausesOnLinksBelowTheirConfiguredRateOutlastTheLoad) {
+  configured_link_factor = 50;
+  start(0.9);
   run_moving_clients();
   const size_t refused_count = count_late_refusals(2s);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused_count, 0) << "K37: refused 2 s after the load", "K37: ");
-  EXPECT_EQ(count_late_refusals(5s), 0);
+  EXPECT_EQ(cluster->checker.get_violation(), "");
+}
+
+// About one pause in ten drops some. The checker allows that only if the promised round has failed.
+TEST_F(OverloadWithFaults, KnownIssueK37PausesOnOverloadedLinksDropPreconfirmedOrders) {
+  start(0.9);
+  offer_load(2, 1s);
+  for (size_t index = 0; index < 70 && !has_dropped_a_preconfirmed_order(); ++index)
+    pause_under_overload(index % validator_count);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_dropped_a_preconfirmed_order()) << "K37: dropped", "K37: ");
   EXPECT_EQ(cluster->checker.get_violation(), "");
 }
 
@@ -506,13 +536,12 @@ TEST_F(OverloadWithFaults, PressureEndsWithTheLoadAcrossRegions) {
   resolve_orders();
 }
 
-TEST_F(OverloadWithFaults, KnownIssueK38PressureOutlastsTheLoadIfThePathGrewUnderIt) {
+TEST_F(OverloadWithFaults, PressureEndsWithTheLoadAlthoughThePathGrewUnderIt) {
   limited_stage = Stage::verification;
   start();
   set_regional_delays();
   offer_load(2, 3s);
-  const size_t refused_count = count_late_refusals(2s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused_count, 0) << "K38: refused 2 s after the load", "K38: ");
+  EXPECT_EQ(count_late_refusals(2s), 0);
   resolve_orders();
 }
 

@@ -16,3 +16,6 @@ orders in flight are lost when the client closes the connection. The next valida
 We did not confirm on real hosts that this accounts for all such drops.
 
 **Tests.** `StalledDiskTest.LightClientLeavesARefusingValidatorWhoseOutcomesStillArrive` in `sim/stalled_disk_test.cpp`, and "C65" in `sdk/typescript/test/sdk-overload.test.js`.
+
+The simulator's test did not detect the bug: with the fix removed, the longest streak on six seeds was 334 to 800 ms, as it was with the fix. The age of the results makes that client move first.
+Its requirement of a streak above 500 ms held on half of the seeds. It now requires a streak and the move, and `ConnectionMonitorTest.LeavesAfterASecondOfRefusals...` checks the rule itself.

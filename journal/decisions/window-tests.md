@@ -12,7 +12,7 @@ All are in `flow/controller_test.cpp`.
 | `SlowLinkLimiter.LastsWhile...` | The link's queue is below 3 s, after 20 s | No block is older than 3 s, after 10 s | With distant leaders, no block came for 117 s. A lane now also drains while no block comes, and a blocked one has no least rate |
 | `SlowLinkLimiter.BoundsTheBacklog...` | Half a second, at ten times the rate | Below 500 orders, and no refusal 20 ms after the link recovers | A silent link no longer gets 128 orders on top of its timely ones |
 | `SlowLinkLimiter.EndsAfter...`, `RefusesNothingSoon...` | The same times | It also requires the pressure | Nothing |
-| `SlowLinkLimiter.EndsAlthough...` | None of its own | `PressureEndsAlthoughOrdinaryDelaysOfFinalityKeepDraining` | Nothing here. [K38](../bugs/k37-k38-faults-prolong-pressure.md) is a case of it on whole validators, and is open |
+| `SlowLinkLimiter.EndsAlthough...` | None of its own | `PressureEndsAlthoughOrdinaryDelaysOfFinalityKeepDraining` | Nothing here. [K38](../bugs/k37-k38-faults-prolong-pressure.md) was a case of it on whole validators |
 
 Two tests cannot return word for word. Each asserts that the configured rate of the links outweighs a measured one, which `SlowLinks.KeepTheirCapacity...` forbids. Their successors check their aims.
 

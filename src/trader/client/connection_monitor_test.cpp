@@ -35,6 +35,16 @@ TEST_F(ConnectionMonitorTest, WaitsTwiceAsLongWhileEarlierOrdersArePreconfirmed)
   EXPECT_EQ(measure_time_to_leave(preconfirm_order), 402ms);
 }
 
+// See journal/bugs/c65-late-outcomes-keep-a-refusing-validator.md.
+TEST_F(ConnectionMonitorTest, LeavesAfterASecondOfRefusalsAlthoughOutcomesOfPreconfirmedOrdersArrive) {
+  const auto refuse_order = [this](Instant now) {
+    monitor.on_frame(now);
+    if (now <= start_time + 2s) monitor.on_saved(true);
+    monitor.on_refusal(now);
+  };
+  EXPECT_EQ(measure_time_to_leave(refuse_order), 1002ms);
+}
+
 TEST_F(ConnectionMonitorTest, StaysWhileAnOverloadedValidatorRefusesOtherOrders) {
   const auto refuse_order = [this](Instant now) {
     monitor.on_frame(now);

@@ -24,14 +24,28 @@ constexpr WindowOptions execution_options{.target_queue_delay = 100ms,
 // The greatest size of the undelivered window, as a time at Backlog::direct_entries_per_second. A steep surge would
 // fill the links before any order is late.
 constexpr double max_undelivered_seconds = 0.3;
+// The same for the promised orders that are in no lane. The leader may have to carry them all, which no window limits,
+// and no block is final before they have crossed its link.
+constexpr double max_promised_seconds = 1;
 // Consensus recovers from failed rounds only once the links are empty, so a lane under pressure drains them then.
 constexpr Duration max_finality_wait = 110ms;
 // An order's path to execution takes at least the first plus the second times the round trip. Lanes that measured
 // shorter delays would have different targets, and the one with the longest would take the others' capacity.
 constexpr Duration min_execution_delay = 50ms;
 constexpr int execution_round_trip_count = 2;
-// A round trip can include a queue, so the path's may rise only by this part of the elapsed time.
+// A round trip can include a queue, so without pressure the path's rises by only this part of the elapsed time.
 constexpr int path_rise_divisor = 50;
+// A round trip is level if it stays within the first for the second plus two round trips.
+constexpr Duration max_level_deviation = 5ms;
+constexpr Duration min_level_duration = 500ms;
+// Of the queues at both ends of a link.
+constexpr Duration max_paced_queue_delay = 2 * delivery_options.target_queue_delay + max_level_deviation;
+
+int64_t compute_promise_limit(const Backlog& backlog) {
+  if (!backlog.direct_entries_per_second) return backlog.free_order_count;
+  return std::min(backlog.free_order_count,
+                  static_cast<int64_t>(*backlog.direct_entries_per_second * max_promised_seconds));
+}
 
 }  // namespace
 
@@ -39,6 +53,20 @@ Controller::Controller() : undelivered_(delivery_options), unexecuted_(execution
 
 Duration Controller::get_min_execution_delay() const {
   return min_execution_delay + execution_round_trip_count * path_round_trip_;
+}
+
+// A queue grows or drains, unless pacing holds it at its target. So a longer round trip that stays level is the path's.
+void Controller::update_path_round_trip(Instant now, Duration elapsed, Duration round_trip) {
+  if (std::chrono::abs(round_trip - level_round_trip_) > max_level_deviation || undelivered_.is_blocked(now)) {
+    level_round_trip_ = round_trip;
+    level_start_time_ = now;
+  }
+  if (!undelivered_.is_under_pressure(now) && !unexecuted_.is_under_pressure(now))
+    path_round_trip_ += elapsed / path_rise_divisor;
+  const bool has_path_grown = now - level_start_time_ > min_level_duration + 2 * round_trip &&
+                              round_trip > path_round_trip_ * 5 / 4 + max_paced_queue_delay;
+  if (round_trip < path_round_trip_ || has_path_grown || !has_round_trip_) path_round_trip_ = round_trip;
+  has_round_trip_ = round_trip > 0us;
 }
 
 // If blocks take nothing of the lane although its link has no queue, its orders do not wait for capacity. They execute
@@ -112,17 +140,13 @@ Duration Controller::compute_batch_interval(Instant now) const {
 
 Grant Controller::compute_grant(Instant now, const LaneProgress& lane, const Backlog& backlog) {
   const Duration elapsed = std::max(now - std::exchange(grant_time_, now).value_or(now), 1us);
-  if (!undelivered_.is_under_pressure(now) && !unexecuted_.is_under_pressure(now))
-    path_round_trip_ += elapsed / path_rise_divisor;
-  if (path_round_trip_ > backlog.quorum_round_trip || !has_round_trip_) path_round_trip_ = backlog.quorum_round_trip;
-  has_round_trip_ = backlog.quorum_round_trip > 0us;
-
+  update_path_round_trip(now, elapsed, backlog.quorum_round_trip);
   const BacklogRoom room = bounds_.update_limits(elapsed, lane, backlog);
   const LaneProgress progress = skip_excluded_orders(lane, backlog);
   const AdmissionLimits execution_limits = update_execution_window(now, elapsed, progress, backlog, room);
   const AdmissionLimits delivery_limits =
       update_delivery_window(now, elapsed, progress, backlog, lane.get_completed_count(Stage::network));
-  Grant grant{.promise_limit = backlog.free_order_count, .lane_count = backlog.lane_count};
+  Grant grant{.promise_limit = compute_promise_limit(backlog), .lane_count = backlog.lane_count};
   for (size_t priority = 0; priority < priority_count; ++priority) {
     grant.admission_limits.at(priority) =
         std::min({execution_limits.at(priority), delivery_limits.at(priority), room.limits.at(priority)});

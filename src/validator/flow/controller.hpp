@@ -18,6 +18,7 @@ class Controller {
 
  private:
   Duration get_min_execution_delay() const;
+  void update_path_round_trip(Instant now, Duration elapsed, Duration round_trip);
   bool is_finality_late(Instant now, const LaneProgress& lane, const Backlog& backlog) const;
   // Returns `lane`, in which the orders that blocks have left out count as executed.
   LaneProgress skip_excluded_orders(const LaneProgress& lane, const Backlog& backlog);
@@ -33,6 +34,8 @@ class Controller {
   Stage slowest_stage_ = Stage::consensus;  // the fullest, when `unexecuted_` last had a queue
   int64_t peer_order_count_ = 0;            // received in other lanes
   Duration path_round_trip_{};              // Backlog::quorum_round_trip without a queue
+  Duration level_round_trip_{};             // Backlog::quorum_round_trip at `level_start_time_`
+  Instant level_start_time_;
   bool has_round_trip_ = false;
   int64_t finalized_count_ = 0;
   uint64_t inclusion_height_ = 0;  // at which the lane last had an order finalized, or none to finalize

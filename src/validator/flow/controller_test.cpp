@@ -197,6 +197,34 @@ TEST_F(ControllerTest, ALaneThatBlocksLeaveOutHasNoPressureUnlessItsLinkHasAQueu
   EXPECT_EQ(grant.bottleneck, Stage::network);
 }
 
+// See K38 in journal/bugs/k37-k38-faults-prolong-pressure.md.
+TEST_F(ControllerTest, PressureEndsWithTheLoadAlthoughThePathGrewUnderIt) {
+  Duration block_interval = 50ms;
+  const auto run_blocks = [&](int64_t orders_per_second, Duration duration) {
+    for (const Instant end_time = now + duration; now < end_time;) {
+      backlog.finalized_block_age = now.time_since_epoch() % block_interval;
+      offer_load(orders_per_second, tick_interval);
+    }
+  };
+  backlog.quorum_round_trip = 2ms;
+  queues[2].orders_per_second = 3'000;
+  run_blocks(6'000, 4s);
+  ASSERT_TRUE(grant.bottleneck);
+  backlog.quorum_round_trip = network.delay = 120ms;
+  block_interval = queues[1].delay = 320ms;
+  run_blocks(6'000, 3s);
+  run_blocks(1'500, 2s);
+  refused_count = 0;
+  run_blocks(1'500, 2s);
+  EXPECT_EQ(refused_count, 0);
+}
+
+TEST_F(ControllerTest, ALeaderPromisesNoMoreThanItsLinkCarriesInASecond) {
+  backlog.direct_entries_per_second = 5'000;
+  compute_free_counts();
+  EXPECT_EQ(grant.promise_limit, 5'000);
+}
+
 TEST_F(ControllerTest, PressureEndsAlthoughOrdinaryDelaysOfFinalityKeepDraining) {
   network.orders_per_second = 10'000;
   offer_load(20'000, 4s);

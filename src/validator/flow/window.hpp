@@ -45,6 +45,8 @@ class Window {
   // Call it every few milliseconds. `elapsed` is the positive time since the previous call.
   AdmissionLimits update_limits(Instant now, Duration elapsed, const WindowInput& input);
   bool is_under_pressure(Instant now) const { return now < pressure_end_time_; }
+  // Whether the oldest order has been late for longer than `stall_tolerance`.
+  bool is_blocked(Instant now) const;
   // In orders per second. It falls slowly, so a stall leaves it about the same.
   double get_proven_rate() const { return proven_rate_; }
   Duration get_oldest_age(Instant now) const { return admissions_.empty() ? 0us : now - admissions_.front().time; }
@@ -70,7 +72,6 @@ class Window {
   bool is_silent(Instant now) const { return get_silence(now) > get_path_delay() + options_.max_silence; }
   void update_lateness(Instant now);
   bool is_limit_reached() const;
-  bool is_blocked(Instant now) const;
   void record_progress(Instant now, Duration elapsed, const WindowInput& input);
   void record_delay(Instant now, Duration delay);
   void update_proven_rate(Instant now, Duration elapsed);
