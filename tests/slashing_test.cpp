@@ -103,7 +103,9 @@ void expect_broken_promise_slashed(bool is_assembled) {
     return require_value(trader->submit(order, max_expiry_blocks).wait_until_final(default_timeout));
   };
   FullBlock earlier = fetch_block(cluster, cluster.get_height(0));
-  while (earlier.block->proposer == 0)
+  // The lowest indexes sign the absence. The offender's own signature would stop counting when its slash ends the
+  // epoch.
+  while (earlier.block->proposer != 4)
     earlier = fetch_block(cluster, static_cast<int64_t>(earlier.block->height.value) + 1);
   cluster.wait_for_progress(0, 5);
   ClientOrderId id = 1;
