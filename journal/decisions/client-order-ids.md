@@ -32,3 +32,11 @@ refusal must change nothing.
 Release 0.5.0 buffered ids behind a Bloom filter and merged them into one vector, which is what stalled a block. A chunk takes 512 bytes, also for an account with two runs.
 About half of the remaining difference is the margin record of [X60](../bugs/x60-funding-counts-bid-without-margin.md).
 With pegs and the larger `PlaceOrder`, the ratios became 0.87 and 0.83.
+
+## A permutation in each chunk
+
+On an Intel Xeon the chunks cost a fifth of the corpus's time: eight cache lines to prefetch, and half of them to move at an insert. Now a run keeps its slot, and 64 bits in the chunk's header order the slots. The runs'
+last ids fill two lines, and a bit for each slot says whether the run has a single id. So a scattered id reads two lines and writes a third. That gained 1 to 9% ([figures](exchange-speed.md#fifth-pass-back-to-the-speed-of-release-050)).
+Counting the 16 last ids now beats a binary search, which would need the permutation at each step.
+
+A buffer behind a Bloom filter was not tried again. It helps only until an account's first merge, which the corpus's 48 ids per account rarely reach.

@@ -197,3 +197,46 @@ The profile of the replay shows why:
   The largest part, a quarter, values and checks accounts again after each step.
 
 One copy of the state costs 0.43 µs per order in that replay.
+
+## Fifth pass: back to the speed of release 0.5.0
+
+On an Intel Xeon (2 MiB L2), version 4 replayed the corpus at 0.76-0.78 of release 0.5.0's speed. Each row adds to the row above. A figure is the best of 9 to 21 runs, each a new process on one core, over the
+best of 0.5.0's runs in the same rounds. Other jobs kept the machine at a load of 80 to 200, where medians moved by 15% and best runs by about 2%. Fills and state hashes are the same in every row.
+
+| Change | `normal` | `flash-crash` |
+|---|---|---|
+| Start | 0.77 | 0.76 |
+| `[[gnu::hot]]` on order entry | 0.83 | 0.81 |
+| A new order is constructed in its slot | 0.83 | 0.79 |
+| One search of the used ids per order, not two | 0.85 | 0.82 |
+| Prefetches of a fixed size are unrolled, and placements are selected without a branch | 0.85 | 0.84 |
+| The replay prefetches its next batch of events | 0.88 | 0.84 |
+| No bit field beside `generation`; a cursor in one register; positions found in two words; pools of pointers | 0.88 | 0.91 |
+| [Chunks of ids with a permutation](client-order-ids.md#a-permutation-in-each-chunk) | 0.92-0.95 | 0.91-0.93 |
+| The switches' tests inline, and a clamp in 64 bits | 0.93-0.95 | 0.92-0.94 |
+| The replay prefetches one event per event instead | 0.99 | 0.96 |
+| The valuation out of line, and the insert of an id flattened | 0.99 | 0.96 |
+| A compaction that would keep every run loads none | 0.99 | 0.96 |
+| `-O3` | 1.01 | 0.98 |
+| A chunk's ids are counted, not bisected | 1.03 | 0.98 |
+| `-fno-tree-slp-vectorize` | 1.04 | 0.99 |
+
+The two rows about the replay, 4 to 7% together, speed up only `tuvalo replay`, which has no such prefetch in 0.5.0. The others are in every validator.
+
+**GCC took the order path for cold.** Its static estimate lowers a block's frequency at each early return, and a placement has dozens. So the code after the checks was optimized for size:
+`rep movs` copied the event, twice, and `div` divided by 10,000. Both showed only in `perf annotate`, because callgrind counts each as few instructions.
+
+**Three loads waited for narrower stores:** the copy of a new order, its `generation` beside the flag bits, and a cursor of two words that GCC reloaded as a vector. Constructing the order in its slot gained nothing
+until the bit field was moved.
+
+### What failed
+
+- **A second instance of order entry for plain limit orders**, with the other fields constant. It executed as many instructions (507 against 500 per event).
+- **Marking refusals unlikely.** 1.5% fewer instructions and no measurable time.
+- **Profile-guided optimization** of the six hot files, as an upper bound for such hints: 0 to 5%.
+- **Non-temporal prefetches of the trace** were 3 to 5% slower than ordinary ones, and **prefetching small books** 12 to 14% slower than not.
+- **Without the prefetch of the ids** the replay is 15% slower. Without that of the positions it is the same on the corpus. Batches of 16 actions are within the noise.
+- A shortcut to the next best level of the same page could not be measured at that load, and was not kept.
+
+The engine still executes about 9% more instructions per event than 0.5.0 (1,180 against 1,090). When another job shares the core, that decides, and the medians of the ratio were 0.90-0.92.
+Release 0.5.0 also merges most of the corpus's buffered ids only for the final state hash, which is not timed.

@@ -55,6 +55,24 @@ loaded AMD EPYC host. The ranges are of two runs.
 That is 140 to 320 ns per order and 0.15 to 0.35 cores, two to five times the estimate. A validator holds 49 MB of pages. An account's list is one piece of work on the block's path, and a
 trader can choose its slot by trying keys. So whoever funds the 4.2 million shared orders, for 1 USD each, can put about 1 s of work in one block of each period (C68, open).
 
+### Faster, and still without a budget
+
+Three changes keep the pages' bytes. A listing sorts 16-byte keys and not 96-byte views, and walks an account's lists together. The ids of a deferred bulk cancel are no longer looked up. Long lists go to different
+tasks, where 128 accounts used to share one. The same benchmark, three alternating runs on one thread of a loaded Intel Xeon, which does not show the third change:
+
+| Accounts | Worst block, ms: before | After | Mean per block, ms: before | After | Worst block of a cancel of 500,000 orders, ms: before | After |
+|---|---|---|---|---|---|---|
+| 100 | 30-35 | 14-15 | 17-19 | 8.3-8.5 | 132-141 | 52-55 |
+| 8 | 147-151 | 52-54 | 26 | 13-14 | 138-151 | 55-60 |
+
+The largest remaining term is following the orders' links. A bound needs another rule, and these were weighed by reasoning:
+
+| Design | Why it was not built |
+|---|---|
+| Each page lists a slice of the account's orders | At 8,192 orders per block, a million take 6 s. A read needs the certificates of that whole time, and a snapshot must wait as long. It changes both SDKs |
+| Assign the slots by load | A block still lists an eighteenth of all orders, and an account's slot would show the others' sizes |
+| Cache the page of an unchanged account | One action per period defeats it |
+
 The public sees only the salted leaves' root. A pushed heartbeat has a fixed size. The size of a reply shows the account's list length to whoever watches that connection, as it did before.
 
 A validator that restarts while no quorum is reachable serves no client at all, so the late snapshot helps only once it has heard a quorum.
