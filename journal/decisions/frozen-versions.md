@@ -83,3 +83,8 @@ Four validators on loopback, proof profile `none`, on four cores of a busy 32-co
 | 0.5.0 and a gateway killed while a bot sends named orders, four runs | After a retry of every name, each had filled exactly once |
 
 The tests that ran over versions 2 and 3 kept passing after the freeze, but only reached the frozen library, so the live code's rules of version 3 had silently lost their tests. They now also run version 4.
+
+## The sample of 0.6.0
+
+`scripts/write-release-sample` now holds the clock's wrapper, which earlier samples had needed and nobody had kept. The sample has 93 blocks in 6.5 MB, with the updates of one validator. Its load
+includes a transfer, maker protection, and pegged, expiring, attached and trailing orders. A first run on overloaded cores had only 18 trades, because the load ended at a fixed height that the start had already passed. It now counts bursts.

@@ -31,5 +31,10 @@ installed configuration includes the same dependency file as the build, so the t
 
 Debian 12 has Node.js 18, and noble 2 needs 20.19. NodeSource's repository would change the host's apt sources and replace
 its Node.js. Instead, Debian's npm fetches a pinned Node.js 22 from the npm registry into `build/node`, and only if the host
-has nothing new enough. The cost is that Debian's npm brings several hundred packages. `make build`, `make demo` and
-`make package` need no Node.js.
+has nothing new enough. The cost is that Debian's npm brings several hundred packages. `make build` and
+`make demo` need no Node.js.
+
+## Release 0.6.0 outside the checkout
+
+The tarball ran `tuvalo demo`. It and the unpacked `.deb` each started `devnet up --page`, served the page, filled an order, and had a deposit credited and a withdrawal paid through the bridge. In an empty npm project, the packed
+SDK ran the example maker with the native addon, and got a fill. The `.deb` was not installed with apt, and no browser opened the page. The run needed [O23](../bugs/o23-package-lacks-the-contract.md)'s fix.
