@@ -29,6 +29,41 @@ TEST_F(DeadLeadersTest, TheNextLiveLeaderPromisesBeforeTheirRoundsAreSkipped) {
   EXPECT_LT(max_delay / link_delay, 6);
 }
 
+// For a second they are only suspected, as a starved validator always is.
+TEST_F(DeadLeadersTest, NoPromiseWaitsForTheRoundsOfSuspectedLeaders) {
+  constexpr Duration link_delay = 3ms;
+  start({.stakes_usd = std::vector<uint64_t>(13, 10'000), .epoch_blocks = 10'000});
+  LoadGenerator generator(*cluster, 40, 0, 1'000'000);
+  ASSERT_TRUE(wait_until([&] { return generator.is_registered(); }));
+  for (Host& host : cluster->hosts) cluster->fabric.edit_conditions(host.id).extra_delay = link_delay;
+  generator.set_rate(500);
+  run_for(1s);
+  for (HostId host = 1; host <= 4; ++host) cluster->kill(get_host(host));
+  run_for(200ms);
+  const Instant start_time = cluster->scheduler.get_now();
+  run_for(600ms);
+  generator.set_rate(0);
+  ASSERT_TRUE(wait_until([&] { return generator.get_unresolved_count() == 0; }));
+  Duration max_delay{};
+  for (const LoadRecord& record : generator.get_records()) {
+    if (record.send_time >= start_time) max_delay = std::max(max_delay, record.preconfirmation_delay);
+  }
+  EXPECT_GE(max_delay / link_delay, 1);
+  EXPECT_LT(max_delay / link_delay, 6);
+}
+
+// The leaders after them have promised for a lower height than their blocks then get.
+TEST_F(DeadLeadersTest, SuspectedLeadersThatResumeBreakNoPromise) {
+  start({.stakes_usd = std::vector<uint64_t>(10, 10'000), .epoch_blocks = 10'000});
+  for (int index = 0; index < 1'600; ++index) traders[index % 2].schedule_order(index * 4ms);
+  for (int turn = 0; turn < 12; ++turn) {
+    for (HostId host = 1; host <= 3; ++host)
+      get_host(host).conditions.paused_until = cluster->scheduler.get_now() + 200ms;
+    run_for(540ms);
+  }
+  expect_clean_history();
+}
+
 using SlowLeaderTest = ClusterTest;
 
 // Its finalized height stands still while it waits for a sync, and it goes on leading.

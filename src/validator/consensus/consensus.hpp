@@ -85,7 +85,7 @@ class Consensus {
   std::optional<Round> get_promise_round() const;
   // No block of `round`, which must not have ended, can become final above this height.
   Height compute_max_height(Round round) const;
-  // Of the rounds from the current one to the one before `round`: those whose leader is down or abstains.
+  // Of the rounds from the current one to the one before `round`: those whose leader a quorum suspects, or abstains.
   uint64_t count_skipped_rounds(Round round) const;
   // When the current round's leader is expected to propose. Absent once it has.
   std::optional<Instant> get_next_proposal_time() const;

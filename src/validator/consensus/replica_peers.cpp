@@ -325,7 +325,8 @@ Round Replica::get_open_round(Round min_round) const {
 
 uint64_t Replica::count_skipped_rounds(Round end_round) const {
   uint64_t count = 0;
-  for (Round round = get_round(); round < end_round; ++round) count += is_leaderless(round) ? 1 : 0;
+  for (Round round = get_round(); round < end_round; ++round)
+    count += is_skipped(round) && !epoch_->proposals.contains(round) ? 1 : 0;
   return count;
 }
 

@@ -146,7 +146,7 @@ void LeaderService::update_reservation(const consensus::Consensus& consensus, co
 }
 
 void LeaderService::update_max_height(const consensus::Consensus& consensus, const Slot& slot) {
-  // Counting every round of a dead leader would delay the promises of the next live one. One may get a block after all.
+  // Counting every skipped round would delay the promises of the next live leader. One may get a block after all.
   const uint64_t skipped_count = std::max<uint64_t>(consensus.count_skipped_rounds(slot.round), 1) - 1;
   // A block that a timeout certificate hides would replace the current proposal.
   const protocol::BlockPtr proposal = find_current_proposal();
