@@ -30,6 +30,10 @@ std::optional<HeartbeatPlan> HeartbeatTimer::plan_after_broadcast(Instant now) {
   return HeartbeatPlan{has_probe};
 }
 
+bool HeartbeatTimer::is_quiet(Instant now) const {
+  return now - std::max(heartbeat_sent_at_, broadcast_at_) >= shared_heartbeat_interval;
+}
+
 void HeartbeatTimer::on_sent(Instant now, Heartbeat heartbeat, HeartbeatPlan plan) {
   sent_heartbeat_ = std::move(heartbeat);
   heartbeat_sent_at_ = now;

@@ -16,6 +16,8 @@ class HeartbeatTimer {
   std::optional<HeartbeatPlan> plan_on_tick(Instant now, const Heartbeat& heartbeat, bool is_upcoming_leader) const;
   // This validator has just broadcast a message, which shows that it is alive and whose packets a heartbeat can share.
   std::optional<HeartbeatPlan> plan_after_broadcast(Instant now);
+  // Whether peers that expect a message now could take this validator for silent.
+  bool is_quiet(Instant now) const;
   void on_sent(Instant now, Heartbeat heartbeat, HeartbeatPlan plan);
 
  private:

@@ -140,6 +140,11 @@ void Replica::adopt_tc(TimeoutCertificate tc) {
                            !pacemaker_.is_overdue(now_, peers_.get_quorum_round_trip());
   const bool is_failure = tc.round == get_round() && !was_skipped && !rules_.is_timeout_only(tc.round);
   if (is_failure) reputation_.on_leader_failed(now_, leader, block_interval_);
+  // Others may have failed with the leader, and the next block must not depend on them as relays or checkers.
+  if (tc.round == get_round() && peers_.get_health(leader).is_silent && !peers_.is_down(now_, leader)) {
+    if (heartbeat_timer_.is_quiet(now_)) send_to_peers(make_heartbeat(), {});
+    peers_.schedule_silence_check(now_);
+  }
   ++(is_failure ? counters_.timed_out_round_count : counters_.skipped_round_count);
   epoch_->highest.tc = std::move(tc);
   enter_round(is_failure ? RoundEnd::timed_out : RoundEnd::skipped);

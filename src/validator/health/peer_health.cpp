@@ -14,6 +14,7 @@ constexpr Duration max_watched_silence_timeout = 48ms;
 constexpr Duration overdue_delay = 20ms;
 constexpr Duration overdue_window = 30ms;
 constexpr Duration idle_silence_timeout = 150ms;
+constexpr Duration silence_check_margin = 2ms;
 constexpr Duration connectivity_timeout = 1s;
 constexpr Duration non_member_lifetime = 5s;
 
@@ -120,6 +121,11 @@ RoundTripProbe PeerHealthTable::make_probe(Instant now, ValidatorIndex peer) con
   return probe;
 }
 
+void PeerHealthTable::schedule_silence_check(Instant now) {
+  silence_check_time_ = std::min(silence_check_time_, now + quorum_round_trip_ + silence_check_margin);
+  next_silence_deadline_ = std::min(next_silence_deadline_, silence_check_time_);
+}
+
 void PeerHealthTable::update_silence(Instant now, Peer& peer, bool is_watched) {
   if (!is_watched) peer.watched_since.reset();
   if (is_watched && !peer.watched_since) peer.watched_since = now;
@@ -135,6 +141,8 @@ void PeerHealthTable::update_silence(Instant now, Peer& peer, bool is_watched) {
     }
   }
   if (peer.overdue_since && now - *peer.overdue_since < overdue_window) ++overdue_count_;
+  if (now >= silence_check_time_)
+    deadline = std::min(deadline, peer.last_heard_at + watched_silence_timeout_.get_timeout(quorum_round_trip_));
   if (now >= deadline) peer.health.is_silent = true;
   if (!peer.health.is_silent) next_silence_deadline_ = std::min(next_silence_deadline_, deadline);
 }
@@ -160,6 +168,8 @@ void PeerHealthTable::update(Instant now, std::span<const ValidatorIndex> watche
     if (health.is_impaired() && is_member) own_.report.impaired_peers.push_back(index);
     ++entry;
   }
+  if (now >= silence_check_time_) silence_check_time_ = Instant::max();
+  next_silence_deadline_ = std::min(next_silence_deadline_, silence_check_time_);
 }
 
 void PeerHealthTable::set_own_network_delay(Duration delay) {

@@ -77,6 +77,9 @@ class PeerHealthTable {
   std::optional<Duration> on_probe(Instant now, ValidatorIndex sender, const RoundTripProbe& probe);
   RoundTripProbe make_probe(Instant now, ValidatorIndex peer) const;
 
+  // Every running peer has just sent a message, or is about to. After a round trip, the shorter timeout of a watched
+  // peer applies once to all.
+  void schedule_silence_check(Instant now);
   // Renews every row. `watched_peers` send heartbeats often, so a shorter timeout makes them silent.
   void update(Instant now, std::span<const ValidatorIndex> watched_peers);
   // Also renews PeerHealth::is_slow and PeerHealth::is_starved.
@@ -135,6 +138,7 @@ class PeerHealthTable {
   protocol::Stake own_stake_;
   PeerHealth own_;
   boost::container::flat_map<ValidatorIndex, Peer> peers_;
+  Instant silence_check_time_ = Instant::max();
   Instant next_silence_deadline_ = Instant::max();
   Duration quorum_round_trip_{};
   Height certified_height_;

@@ -42,6 +42,19 @@ TEST_F(PeerHealthTest, KeepsEachCauseApart) {
   EXPECT_THAT(table.get_own_report().impaired_peers, testing::ElementsAre(3, 4, 5, 6));
 }
 
+TEST_F(PeerHealthTest, ASilenceCheckAppliesTheShortTimeoutOnce) {
+  now += 50ms;
+  table.schedule_silence_check(now);
+  table.update(now, {});
+  EXPECT_THAT(table.get_own_report().impaired_peers, testing::IsEmpty());
+  EXPECT_EQ(table.get_next_silence_deadline(), now + 2ms);
+  for (const ValidatorIndex peer : {1, 2, 3, 4}) table.on_message(now, peer);
+  for (const Duration elapsed : {2ms, 90ms}) {
+    table.update(now + elapsed, {});
+    EXPECT_THAT(table.get_own_report().impaired_peers, testing::ElementsAre(5, 6));
+  }
+}
+
 TEST_F(PeerHealthTest, PeerThatOftenStallsIsSlowButNotImpairedUntilItRecovers) {
   const auto probe_peers = [&](Duration stall) {
     for (int round = 0; round < 40; ++round) {

@@ -40,8 +40,40 @@ void Scheduler::set_committee(protocol::CommitteePtr committee, protocol::Valida
 
 void Scheduler::set_availability(Availability availability) {
   if (availability == availability_) return;
+  const std::vector<std::pair<Instant, Hash>> abandoned = find_abandoned_batches(availability.down);
   availability_ = std::move(availability);
   ranking_.set_availability(availability_);
+  // As hedges, these checks would wait behind the duties of later blocks.
+  for (const auto& [arrival_time, digest] : abandoned) {
+    const RankList& ranks = ranking_.get_rank_list(digest);
+    if (ranks.own_position >= ranks.checker_count) continue;
+    Entry& entry = entries_.at(digest);
+    entry.is_hedge = false;
+    if (entry.progress == Progress::fetching) continue;
+    entry.progress = Progress::queued;
+    entry.escalation_time = Instant::max();
+    add_first_duty(digest);
+  }
+}
+
+std::vector<std::pair<Instant, Hash>> Scheduler::find_abandoned_batches(const ValidatorSet& down) const {
+  std::vector<std::pair<Instant, Hash>> abandoned;
+  if (down == availability_.down) return abandoned;
+  for (const auto& [digest, entry] : entries_) {
+    if (!entry.batch || entry.verdict || entry.progress == Progress::started) continue;
+    const auto has_abandoned = [&](protocol::ValidatorIndex checker) {
+      return down.contains(checker) && !entry.has_report_from(checker);
+    };
+    if (std::ranges::any_of(ranking_.get_rank_list(digest).get_checkers(), has_abandoned))
+      abandoned.emplace_back(entry.arrival_time, digest);
+  }
+  std::ranges::sort(abandoned, std::greater());
+  return abandoned;
+}
+
+// The batch's earlier wait is no backlog of this validator's.
+void Scheduler::add_first_duty(const Hash& digest) {
+  duties_.emplace_front(duties_.empty() ? now_ : duties_.front().first, digest);
 }
 
 void Scheduler::on_batch(Instant now, const protocol::BatchPtr& batch) {
@@ -75,8 +107,7 @@ void Scheduler::on_witnesses(const Hash& digest) {
   if (entry.is_hedge) {
     hedges_.emplace(entry.arrival_time, digest);
   } else {
-    // The time of the fetch is no backlog of this validator's.
-    duties_.emplace_front(duties_.empty() ? now_ : duties_.front().first, digest);
+    add_first_duty(digest);
   }
 }
 

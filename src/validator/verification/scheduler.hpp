@@ -168,6 +168,9 @@ class Scheduler {
   protocol::Stake get_reported_stake(const Entry& entry) const;
   void schedule_escalation(Entry& entry, Duration delay);
   void await_verdict(Entry& entry);
+  // The unstarted batches that lack the report of a checker in `down`, with their arrival times, newest first.
+  std::vector<std::pair<Instant, protocol::Hash>> find_abandoned_batches(const ValidatorSet& down) const;
+  void add_first_duty(const protocol::Hash& digest);
   void escalate(Entry& entry);
   void escalate_late_batches();
   bool is_proposed(const protocol::LaneTip& tip) const;

@@ -173,7 +173,18 @@ TEST_F(SchedulerTest, WithoutAnyReportValidatorsHedgeOneByOne) {
 TEST_F(SchedulerTest, ReplacesCheckersThatWentDownAfterTheBatchArrived) {
   propose_with_reports(0);
   scheduler.set_availability({.down = {get_rank_list().validators.begin(), get_rank_list().validators.begin() + 3}});
-  EXPECT_EQ(wait_for_check(), 10ms);
+  EXPECT_EQ(wait_for_check(), 0ms);
+}
+
+TEST_F(SchedulerTest, TheCheckOfACheckerThatWentDownPrecedesLaterDuties) {
+  propose_with_reports(0);
+  now += 1ms;
+  for (uint64_t sequence = 1'000; sequence < 1'020; ++sequence) receive_batch(make_batch(sequence));
+  scheduler.set_availability({.down = {get_rank_list().validators.begin(), get_rank_list().validators.begin() + 3}});
+  scheduler.set_window(1);
+  const std::vector<Command> commands = scheduler.take_commands(now);
+  ASSERT_EQ(count_commands<CheckBatch>(commands), 1);
+  EXPECT_EQ(std::get<CheckBatch>(commands.front()).batch, batch);
 }
 
 TEST_F(SchedulerTest, AwaitsAHeightUntilItsLastVerdict) {
