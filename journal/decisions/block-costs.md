@@ -98,7 +98,7 @@ Verification is a quarter of the benchmark machine's time, at 60 µs for each ch
 
 `EachMisbehavior/withhold_witnesses` then failed: a trader had 344 actions dropped and 216 saved. Over 30 other seeds the share of drops was 0.8% with the change and 1.0% without.
 The trader's ingress was the faulty validator. Its lane was rationed, so it asked one leader only, and at times that was itself. Its rounds failed, and the trader's later orders waited for the dropped ones.
-Letting every rationed ingress choose itself last fixed that test and failed another, so it was not kept. A faulty ingress can still void its light clients' promises on purpose, and they stay with it while other outcomes arrive.
+Letting every rationed ingress choose itself last fixed that test and failed another, so it was not kept. A faulty ingress can still void its light clients' promises on purpose, and they now [leave it](../bugs/c72-ingress-voids-some-promises.md).
 
 ## All changes together
 

@@ -35,7 +35,12 @@ const maxBusyDurationMs = 300_000;
 // A validator that answers with short pages could keep the client behind for ever.
 const fullPageBlockCount = 32;
 const maxShortPageCount = 4;
-const leaderMessageKinds: readonly ValidatorMessage["kind"][] = ["preconfirmation", "promiseDeclined", "openRound"];
+const leaderMessageKinds: readonly ValidatorMessage["kind"][] = [
+  "preconfirmation",
+  "promiseDeclined",
+  "openRound",
+  "leaderSchedule",
+];
 
 export interface AccountListener {
   onUpdate(update: AccountUpdate): void;
@@ -76,10 +81,10 @@ export class AccountClient implements SessionHandler {
     private readonly listener: AccountListener,
   ) {
     this.session = new Session(context, this);
-    this.tracker = new OrderTracker(resumeAfter ?? 0n, (state, isPreconfirmed) =>
+    this.tracker = new OrderTracker(resumeAfter ?? 0n, (state, bundle) =>
       state === "saved"
-        ? this.session.answers.onSaved(isPreconfirmed)
-        : this.session.answers.onDrop(this.session.activeTimeMs),
+        ? this.session.answers.onSaved(bundle.state !== "sent" && bundle.state !== "refused")
+        : this.session.answers.onDrop(bundle.sendTimeMs, this.session.activeTimeMs),
     );
     const { stream } = this.tracker;
     this.queue = new BundleQueue(new BundleSigner(context, this.session, stream), stream, {

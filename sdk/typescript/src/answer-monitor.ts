@@ -16,6 +16,7 @@ const maxUnqueuedLatencyMs = 10;
 const maxQueueDelayMs = 50;
 const queueDelayFactor = 4;
 const latencyLifetimeMs = 1000;
+const savedCountPerDrop = 20;
 
 export class AnswerMonitor {
   private preconfirmationTimeMs = -Infinity;
@@ -26,13 +27,15 @@ export class AnswerMonitor {
   private latencyTimeMs = -Infinity;
   private refusals: Streak | undefined;
   private drops: Streak | undefined;
+  /** The streak of drops ends after this many more saved orders. */
+  private dropDebt = 0;
 
   /** From the first to the last refusal since the last pre-confirmation. */
   get refusalStreakMs(): number {
     return getDurationMs(this.refusals);
   }
 
-  /** From the first to the last drop since the last outcome. */
+  /** From the first drop of a streak to the last one of an order that was sent after it. */
   get dropStreakMs(): number {
     return getDurationMs(this.drops);
   }
@@ -64,7 +67,8 @@ export class AnswerMonitor {
   /** The outcome of a pre-confirmed order does not end a streak of refusals, because it may have been admitted long ago. */
   onSaved(isPreconfirmed = false): void {
     if (!isPreconfirmed) this.refusals = undefined;
-    this.drops = undefined;
+    this.dropDebt = Math.max(this.dropDebt - 1, 0);
+    if (this.dropDebt === 0) this.drops = undefined;
   }
 
   /** No validator has answered a probe. */
@@ -81,9 +85,13 @@ export class AnswerMonitor {
     return this.preconfirmationTimeMs >= timeMs;
   }
 
-  /** For an order that was not refused first. */
-  onDrop(nowMs: number): void {
-    this.drops = extendStreak(this.drops, nowMs);
+  /**
+   * For an order that was not refused first. The drops of one fault of the chain are reported at different times, so
+   * only a later order prolongs a streak.
+   */
+  onDrop(sendTimeMs: number, nowMs: number): void {
+    this.dropDebt += savedCountPerDrop;
+    if (this.drops === undefined || sendTimeMs >= this.drops.startMs) this.drops = extendStreak(this.drops, nowMs);
   }
 
   /**

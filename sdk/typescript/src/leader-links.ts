@@ -71,6 +71,12 @@ export class LeaderLinks {
     }
   }
 
+  /** Subscribes to the schedule of `source`, and to no other. */
+  setScheduleSource(source: number | undefined): void {
+    for (const [validator, { link, isLoggedIn }] of this.entries)
+      if (isLoggedIn) link.setScheduleSubscription(validator === source);
+  }
+
   probeLinks(timeoutMs: number): void {
     for (const { link, isLoggedIn } of this.entries.values()) if (isLoggedIn) probeLink(link, timeoutMs);
   }

@@ -5,7 +5,8 @@ import { EnvelopeSealer } from "./crypto/envelope.js";
 import { LeaderLinks } from "./leader-links.js";
 import type { LeaderListener } from "./leader-links.js";
 import type { OrderTracker } from "./order-tracker.js";
-import { PromiseRouter } from "./promise-router.js";
+import { hedgeDelayMs, PromiseRouter } from "./promise-router.js";
+import { ScheduleSource } from "./schedule-source.js";
 import { maxPacketSlotCount } from "./schema/messages.js";
 import type { ValidatorMessage } from "./schema/messages.js";
 import type { SentBundle } from "./sent-bundle.js";
@@ -20,7 +21,6 @@ export type PromisePath = (typeof promisePaths)[number];
 const busyOrderCount = 20;
 const rateWindowMs = 1000;
 const busyDurationMs = 60_000;
-const hedgeDelayMs = 5;
 // A direct client goes through its ingress for this long when two leaders have no credit for it, or when no leader
 // has answered an order within `directTimeoutMs`.
 const lightDurationMs = 500;
@@ -44,6 +44,7 @@ function splitIntoPackets(bundles: readonly SentBundle[]): SentBundle[][] {
 
 export class OrderSender {
   private readonly router = new PromiseRouter<SentBundle>((leader) => this.findLink(leader) !== undefined);
+  private readonly scheduleSource = new ScheduleSource();
   private readonly links: LeaderLinks;
   /** Of the bundles sent to leaders, oldest first. Answered ones are removed lazily. */
   private readonly requestTimesMs = new Map<SentBundle, number>();
@@ -68,6 +69,7 @@ export class OrderSender {
       onMessage: (message, validator) => listener.onMessage(message, validator),
       onClose: (cause, validator) => {
         this.router.onDeclined(validator, performance.now());
+        this.scheduleSource.onClose(validator);
         listener.onClose(cause, validator);
       },
     });
@@ -84,6 +86,7 @@ export class OrderSender {
 
   /** Call it on a new connection. */
   resendBundles(): void {
+    this.scheduleSource.resetToIngress();
     const { head, stallHeight, activeTimeMs } = this.session;
     const bundles = this.tracker.listUnexpiredBundles(head.height);
     const isStalled = head.height === stallHeight;
@@ -111,10 +114,22 @@ export class OrderSender {
 
   handleMessage(message: ValidatorMessage, validator: number): void {
     const nowMs = performance.now();
-    if (message.kind === "leaderSchedule") this.router.setSchedule(message, nowMs);
-    if (message.kind === "preconfirmation") this.router.onPromised(validator);
+    const otherValidator = validator === this.session.validator?.index ? undefined : validator;
+    if (
+      message.kind === "leaderSchedule" &&
+      this.scheduleSource.acceptSchedule(otherValidator, message.slots.length === 0)
+    )
+      this.router.setSchedule(message, nowMs);
+    if (message.kind === "preconfirmation") {
+      this.router.onPromised(validator);
+      this.scheduleSource.onPromised();
+    }
     if (message.kind !== "promiseDeclined") return;
     this.router.onDeclined(validator, nowMs);
+    if (message.reason === "not_leading" && otherValidator !== undefined) {
+      this.scheduleSource.onNotLeading(validator);
+      this.links.setScheduleSource(this.scheduleSource.leader);
+    }
     if (message.reason !== "no_credit") return;
     // One faulty leader must not be able to turn the direct path off.
     const { leader, timeMs } = this.lastCreditDecline;
@@ -136,6 +151,7 @@ export class OrderSender {
     }
     if (validator) this.isQuorumUnreachable = this.links.isQuorumUnreachable(validator.index);
     link?.setScheduleSubscription(this.isDirectUsable);
+    this.links.setScheduleSource(this.scheduleSource.leader);
     if (!this.isDirectEnabled) this.links.close();
     else if (link && validator) this.links.maintainLinks(validator.index, this.session.scaleTimeout(connectTimeoutMs));
   }
@@ -175,7 +191,9 @@ export class OrderSender {
     const startMs = Math.max(this.tracker.getOldestUnconfirmedTimeMs() ?? Infinity, answers.sharedSilenceTimeMs);
     // A wait on the light path shows no fault of the direct path.
     const waitMs = Math.min(lastReplyTimeMs - startMs, nowMs - this.lightEndTimeMs);
-    if (waitMs > this.session.scaleTimeout(directTimeoutMs)) this.lightEndTimeMs = nowMs + lightDurationMs;
+    if (waitMs <= this.session.scaleTimeout(directTimeoutMs)) return;
+    this.lightEndTimeMs = nowMs + lightDurationMs;
+    this.scheduleSource.resetToIngress();
   }
 
   private findOverdueBundles(nowMs: number): SentBundle[] {

@@ -29,10 +29,10 @@ export class OrderTracker {
   private readonly unconfirmedSendTimesMs = new Map<string, number>();
   private readonly heldPromises = new HeldPromises();
 
-  /** `onEnd` is not called for the drop of a refused order. */
+  /** `onEnd` is called for each order, except for the drop of a refused one. */
   constructor(
     public deliveredHeight: bigint,
-    private readonly onEnd: (state: "saved" | "dropped", isPreconfirmed?: boolean) => void,
+    private readonly onEnd: (state: "saved" | "dropped", bundle: SentBundle) => void,
   ) {}
 
   get hasGap(): boolean {
@@ -63,6 +63,7 @@ export class OrderTracker {
 
   addBundle(bundle: SentBundle, nowMs: number): void {
     bundle.sendHeight = this.deliveredHeight;
+    bundle.sendTimeMs = nowMs;
     this.unresolvedCount += bundle.orders.length;
     this.orderIndex.addBundle(bundle);
     this.bundles.set(bundle.id, bundle);
@@ -146,7 +147,7 @@ export class OrderTracker {
       const signed = bundle.orders[entry.index] as SignedOrder;
       if (signed.order.isFinal) continue;
       this.stream.recordOutcome(signed, refusal?.reason);
-      this.onEnd("saved", bundle.state !== "sent" && bundle.state !== "refused");
+      this.onEnd("saved", bundle);
       if (bundle.state !== "included") this.markIncluded(bundle);
       this.resolveOrder(signed, bundle, {
         state: "saved",
@@ -214,8 +215,8 @@ export class OrderTracker {
         this.unsearchedExpiryHeight ??= expiryHeight;
         continue;
       }
-      if (bundle.state !== "refused") this.onEnd("dropped");
       for (const signed of ended) {
+        if (bundle.state !== "refused") this.onEnd("dropped", bundle);
         this.stream.stopWaitingFor(signed.sequence);
         this.resolveOrder(signed, bundle, { state: "dropped" });
       }

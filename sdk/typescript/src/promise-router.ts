@@ -1,10 +1,11 @@
 // Decides which leaders to ask for promises. It does no I/O.
 //
-// Each order goes to the next two leaders. While one is overdue, a third leader is asked as well, and every chosen
-// leader gets the overdue orders that it has not had.
+// Each order goes to the next two leaders. While one is overdue, a third leader is asked as well, and a fourth if
+// no promise follows. Every chosen leader gets the overdue orders that it has not had.
 import type { MessageOf } from "./schema/messages.js";
 
 const askedLeaderCount = 2;
+export const hedgeDelayMs = 5;
 const firstRetryDelayMs = 3;
 const maxRetryExponent = 4;
 // These two bound what a faulty validator's schedule can do.
@@ -23,6 +24,8 @@ export class PromiseRouter<Order extends object> {
   private readonly leaders = new Map<number, LeaderState<Order>>();
   private packetIntervalMs = 0;
   private packetTimeMs = -Infinity;
+  /** Since then a third leader has been asked, and none has promised. */
+  private hedgeTimeMs: number | undefined;
 
   constructor(private readonly isReachable: (leader: number) => boolean) {}
 
@@ -42,6 +45,7 @@ export class PromiseRouter<Order extends object> {
 
   onPromised(leader: number): void {
     this.getState(leader).declineCount = 0;
+    this.hedgeTimeMs = undefined;
   }
 
   /** The leader has declined a request, or its connection was lost. It is skipped for an exponential backoff. */
@@ -63,13 +67,21 @@ export class PromiseRouter<Order extends object> {
   planRequests(newOrders: readonly Order[], overdueOrders: readonly Order[], nowMs: number): Map<number, Order[]> {
     if (newOrders.length > 0) this.packetTimeMs = nowMs;
     const requests = new Map<number, Order[]>();
-    for (const leader of this.rankLeaders(nowMs).slice(0, askedLeaderCount + Math.sign(overdueOrders.length))) {
+    const hedgeCount = this.countHedges(overdueOrders.length > 0, nowMs);
+    for (const leader of this.rankLeaders(nowMs).slice(0, askedLeaderCount + hedgeCount)) {
       const { askedOrders } = this.getState(leader);
       const orders = [...overdueOrders, ...newOrders].filter((order) => !askedOrders.has(order));
       for (const order of orders) askedOrders.add(order);
       if (orders.length > 0) requests.set(leader, orders);
     }
     return requests;
+  }
+
+  /** A fifth leader is too far ahead of the chain to answer. */
+  private countHedges(isOverdue: boolean, nowMs: number): number {
+    this.hedgeTimeMs = isOverdue ? (this.hedgeTimeMs ?? nowMs) : undefined;
+    if (this.hedgeTimeMs === undefined) return 0;
+    return nowMs < this.hedgeTimeMs + hedgeDelayMs ? 1 : 2;
   }
 
   /** A leader whose time is up comes last, because it goes on promising while its round is late. */

@@ -21,6 +21,8 @@ export class SentBundle {
   copyCount = 0;
   /** Set when it is tracked. No block up to it holds the bundle. */
   sendHeight = 0n;
+  /** Set when it is tracked. */
+  sendTimeMs = 0;
 
   constructor(
     readonly plain: PlainBundle,

@@ -28,7 +28,7 @@ const minAgeSampleIntervalMs = 300;
 const probeTimeoutMs = 60;
 // Refusals are not signed, so a validator that gives nothing else is left.
 const maxRefusalStreakMs = 1000;
-// A faulty validator can get orders pre-confirmed and still keep every one of them from executing.
+// A faulty validator can get orders pre-confirmed and still keep them from executing.
 const maxDropStreakMs = 500;
 export const connectTimeoutMs = 500;
 const progressTimeoutMs = 1000;
@@ -391,9 +391,8 @@ export class Session {
       if (startMs === undefined || this.activeTimeMs - startMs <= timeoutMs) return;
       link.close(new TimeoutError(`no ${expected} within ${timeoutMs} ms`));
     };
-    const checkStreak = (streakMs: number, baseMs: number, state: string) => {
-      if (streakMs >= this.scaleTimeout(baseMs))
-        link.close(new TimeoutError(`every order was ${state} for ${streakMs} ms`));
+    const checkStreak = (streakMs: number, baseMs: number, cause: string) => {
+      if (streakMs >= this.scaleTimeout(baseMs)) link.close(new TimeoutError(`${cause} for ${streakMs} ms`));
     };
     const unconfirmedTimeMs = this.handler.getOldestUnconfirmedTimeMs();
     // A direct client has its connections already, so its moves cost no handshake.
@@ -421,8 +420,8 @@ export class Session {
     checkTimeout(this.delayStartMs, progressTimeoutMs, "timely status");
     // The validator chooses when it sends, so the ticks drive this check too. Results queue behind a long reply.
     if (performance.now() - this.transferAtMs > stallAgeMs) this.checkLag(link);
-    if (!this.isHalted) checkStreak(this.answers.refusalStreakMs, maxRefusalStreakMs, "refused");
-    checkStreak(this.answers.dropStreakMs, maxDropStreakMs, "dropped");
+    if (!this.isHalted) checkStreak(this.answers.refusalStreakMs, maxRefusalStreakMs, "every order was refused");
+    checkStreak(this.answers.dropStreakMs, maxDropStreakMs, "orders kept being dropped");
     if (this.probeTimeMs !== undefined) return;
 
     const maxHeadAgeMs =

@@ -73,7 +73,20 @@ test("an order goes to the next two leaders, and to a third when it is overdue",
   assert.deepEqual([...router.planRequests([first], [], 0).keys()], [0, 1]);
   assert.equal(router.nextPacketTimeMs, 5);
   assert.deepEqual([...router.planRequests([second], [first], 6).values()], [[second], [second], [first, second]]);
-  assert.equal(router.planRequests([], [first, second], 12).size, 0);
+  assert.equal(router.planRequests([], [first, second], 10).size, 0);
+});
+
+test("a fourth leader is asked only if no promise follows the hedge", () => {
+  const listLeadersAfterHedge = (hasPromise) => {
+    const router = createRouter();
+    const order = {};
+    router.planRequests([order], [], 0);
+    router.planRequests([], [order], 5);
+    if (hasPromise) router.onPromised(0);
+    return [10, 12].map((nowMs) => [...router.planRequests([], [order], nowMs).keys()]);
+  };
+  assert.deepEqual(listLeadersAfterHedge(false), [[3], []]);
+  assert.deepEqual(listLeadersAfterHedge(true), [[], []]);
 });
 
 test("leaders that have ended, declined or lost their connection are skipped", () => {
@@ -94,6 +107,37 @@ test("leaders that have ended, declined or lost their connection are skipped", (
   router.onDeclined(0, 4);
   assert.deepEqual([...router.planRequests([], [order], 5).keys()], [2, 3]);
   assert.deepEqual([...router.planRequests([], [order], 10).keys()], [0]);
+});
+
+test("a trader whose leaders decline subscribes to the schedule of one of them", async (context) => {
+  let isDeclining = true;
+  const scheduleAddresses = new Set();
+  const openTransport = interceptMessages((message, address) => {
+    if (message.kind === "leaderSchedule") scheduleAddresses.add(address);
+    const isDeclined = isDeclining && message.kind === "preconfirmation";
+    return isDeclined ? { kind: "promiseDeclined", reason: "not_leading" } : message;
+  });
+  const sentSubscriptions = [];
+  const openRecordingTransport = async (options) => {
+    const transport = await openTransport(options);
+    const sendFrame = (frame) => {
+      const message = decode(TraderMessage, frame);
+      if (message.kind === "subscribe" && !message.hasUpdates && message.hasLeaderSchedule)
+        sentSubscriptions.push(options.address);
+      transport.sendFrame(frame);
+    };
+    return { ...transport, sendFrame };
+  };
+  const trader = await connectDirectTrader(context, { openTransport: openRecordingTransport });
+  const order = await makeOrder(trader, "buy", { timeInForce: "ioc" });
+  await waitUntil("a leader sends its schedule", async () => {
+    await trader
+      .placeOrder({ ...order, clientOrderId: allocateClientOrderId() }, expiryBlocks)
+      .waitUntilFinal(timeoutMs);
+    return sentSubscriptions.some((address) => scheduleAddresses.has(address));
+  });
+  isDeclining = false;
+  await checkPreconfirmedOrders(trader, order, 5);
 });
 
 test("an unknown promisePath is refused", () => {

@@ -201,15 +201,33 @@ test("timeouts are longer only while pre-confirmations are queued", () => {
   assert.equal(monitor.getQueueAllowanceMs(0, 1200), 0);
 });
 
-test("drops form a streak until an order is saved", () => {
+test("drops form a streak until 20 orders are saved for each", () => {
   const monitor = new AnswerMonitor();
-  monitor.onDrop(100);
+  monitor.onDrop(0, 100);
   monitor.onPreconfirmation(200);
-  monitor.onDrop(700);
+  monitor.onDrop(150, 700);
+  for (let count = 0; count < 39; ++count) monitor.onSaved(true);
   assert.equal(monitor.dropStreakMs, 600);
-  monitor.onSaved();
-  monitor.onDrop(800);
+  monitor.onSaved(true);
+  monitor.onDrop(750, 800);
   assert.equal(monitor.dropStreakMs, 0);
+});
+
+test("only an order that follows the first drop prolongs its streak", () => {
+  const monitor = new AnswerMonitor();
+  monitor.onDrop(0, 400);
+  monitor.onDrop(399, 1300);
+  assert.equal(monitor.dropStreakMs, 0);
+  monitor.onDrop(400, 1400);
+  assert.equal(monitor.dropStreakMs, 1000);
+});
+
+test("the tracker reports each dropped order with its send time", () => {
+  const ends = [];
+  const tracker = new OrderTracker(0n, (state, { sendTimeMs }) => ends.push([state, sendTimeMs]));
+  trackBundle(tracker, ["01", "02"], 10n).bundle.sendTimeMs = 7;
+  tracker.addDropProof(10n, 0n);
+  assert.deepEqual(ends, Array(2).fill(["dropped", 7]));
 });
 
 test("an action that awaits another lives at least as long", async (context) => {

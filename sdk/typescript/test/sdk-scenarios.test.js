@@ -6,6 +6,7 @@ import { HeartbeatMonitor } from "../dist/heartbeat-monitor.js";
 import { LagMonitor } from "../dist/lag-monitor.js";
 import { MarketsMonitor } from "../dist/markets-monitor.js";
 import { PageChain } from "../dist/page-chain.js";
+import { ScheduleSource } from "../dist/schedule-source.js";
 import { runScenarios } from "./scenarios.js";
 
 test("the lag monitor follows the shared scenarios", () => {
@@ -18,6 +19,18 @@ test("the lag monitor follows the shared scenarios", () => {
     deadline: () => {},
     status: ([nowMs, timeMs, ageMs, expected], line) =>
       assert.equal(monitor.detectLag(Number(timeMs), Number(ageMs), Number(nowMs)), expected === "lag", line),
+  });
+});
+
+test("the schedule source follows the shared scenarios", () => {
+  const source = new ScheduleSource();
+  return runScenarios("schedule-source", {
+    promise: () => source.onPromised(),
+    reset: () => source.resetToIngress(),
+    decline: ([leader]) => source.onNotLeading(Number(leader)),
+    close: ([validator]) => source.onClose(Number(validator)),
+    schedule: ([sender, size, expected], line) =>
+      assert.equal(source.acceptSchedule(Number(sender) || undefined, size === "empty"), expected === "followed", line),
   });
 });
 

@@ -25,6 +25,11 @@ void PromiseRouter::set_schedule(Instant now, const LeaderSchedule& schedule) {
   packet_interval_ = std::min<Duration>(std::chrono::microseconds(schedule.packet_interval_us), max_packet_interval);
 }
 
+void PromiseRouter::on_promised(ValidatorIndex leader) {
+  leaders_[leader].decline_count = 0;
+  hedge_time_.reset();
+}
+
 void PromiseRouter::on_declined(Instant now, ValidatorIndex leader) {
   LeaderState& state = leaders_[leader];
   state.asked_begin = state.asked_end;
@@ -38,6 +43,13 @@ void PromiseRouter::add_latency_sample(Duration latency) { mean_latency_ += (lat
 
 // When every reply is slow the cause is a queue, which a third copy of each order would only lengthen.
 Duration PromiseRouter::get_hedge_delay() const { return std::max(min_hedge_delay, mean_latency_ * 5 / 4); }
+
+// A fifth leader is too far ahead of the chain to answer.
+size_t PromiseRouter::count_hedges(Instant now, bool is_overdue) {
+  hedge_time_ = is_overdue ? std::optional(hedge_time_.value_or(now)) : std::nullopt;
+  if (!hedge_time_) return 0;
+  return now < *hedge_time_ + get_hedge_delay() ? 1 : 2;
+}
 
 bool PromiseRouter::has_reachable_leaders() const {
   const auto first = std::span(slots_).first(std::min(slots_.size(), asked_leader_count + 1));
@@ -63,13 +75,16 @@ std::vector<PromiseRouter::Request> PromiseRouter::plan_requests(Instant now, ui
                                                                  const std::optional<UnansweredOrder>& oldest) {
   const uint64_t begin = std::exchange(routed_end_, std::max(routed_end_, end));
   const bool is_overdue = oldest && now >= oldest->send_time + get_hedge_delay();
+  const size_t hedge_count = count_hedges(now, is_overdue);
   if (begin == routed_end_ && !is_overdue) return {};
   if (begin < routed_end_) packet_time_ = now;
 
   std::vector<Request> requests;
-  for (const ValidatorIndex leader : choose_leaders(now, asked_leader_count + (is_overdue ? 1 : 0))) {
+  for (const ValidatorIndex leader : choose_leaders(now, asked_leader_count + hedge_count)) {
     LeaderState& state = leaders_[leader];
     if (std::exchange(state.asked_end, routed_end_) != begin) state.asked_begin = begin;
+    if (is_overdue && state.remainder && oldest->number >= state.remainder->begin)
+      state.asked_begin = std::max(state.asked_begin, std::exchange(state.remainder, std::nullopt)->end);
     if (is_overdue && oldest->number < state.asked_begin) {
       requests.push_back({leader, oldest->number, std::exchange(state.asked_begin, oldest->number)});
     }
@@ -78,9 +93,16 @@ std::vector<PromiseRouter::Request> PromiseRouter::plan_requests(Instant now, ui
   return requests;
 }
 
+void PromiseRouter::on_truncated(const Request& request, uint64_t sent_end) {
+  leaders_[request.leader].remainder = {request.leader, sent_end, request.end};
+}
+
 Instant PromiseRouter::get_retry_time(Instant now, const UnansweredOrder& oldest) const {
   const Instant overdue_time = oldest.send_time + get_hedge_delay();
-  return now < overdue_time ? overdue_time : now + std::max(first_retry_delay, (now - overdue_time) / 4);
+  if (now < overdue_time) return overdue_time;
+  const Instant retry_time = now + std::max(first_retry_delay, (now - overdue_time) / 4);
+  const Instant second_hedge_time = hedge_time_.value_or(now) + get_hedge_delay();
+  return now < second_hedge_time ? std::min(retry_time, second_hedge_time) : retry_time;
 }
 
 }  // namespace tuvalo::protocol

@@ -2,7 +2,7 @@
 // state machine.
 //
 // Orders are numbered in the order sent. Each goes to the next two leaders. While one is overdue, a third leader is
-// asked as well, and every chosen leader gets the unanswered orders that it has not had.
+// asked as well, and a fourth if no promise follows. Every chosen leader gets the unanswered orders that it lacks.
 #pragma once
 
 #include <boost/container/flat_map.hpp>
@@ -30,7 +30,7 @@ class PromiseRouter {
   explicit PromiseRouter(std::function<bool(ValidatorIndex)> is_reachable) : is_reachable_(std::move(is_reachable)) {}
 
   void set_schedule(Instant now, const LeaderSchedule& schedule);
-  void on_promised(ValidatorIndex leader) { leaders_[leader].decline_count = 0; }
+  void on_promised(ValidatorIndex leader);
   // For each reply, the time since the oldest order that it is the first to answer was sent.
   void add_latency_sample(Duration latency);
   // The leader has declined a request, or its connection was lost. It is passed over for a while.
@@ -41,6 +41,8 @@ class PromiseRouter {
   Instant get_next_packet_time() const { return packet_time_ + packet_interval_; }
   // `end` is the number of the next new order.
   std::vector<Request> plan_requests(Instant now, uint64_t end, const std::optional<UnansweredOrder>& oldest);
+  // Of `request`, only the orders below `sent_end` were sent. The rest are requested once those have answers.
+  void on_truncated(const Request& request, uint64_t sent_end);
   // The orders below `end` have taken another path, and are requested only if they become overdue.
   void skip_orders(uint64_t end) { routed_end_ = std::max(routed_end_, end); }
   // When to call plan_requests() again if `oldest` stays unanswered.
@@ -54,11 +56,13 @@ class PromiseRouter {
   struct LeaderState {
     uint64_t asked_begin = 0;
     uint64_t asked_end = 0;
+    std::optional<Request> remainder;  // Of a truncated request.
     Instant retry_time = Instant::min();
     int decline_count = 0;
   };
 
   Duration get_hedge_delay() const;
+  size_t count_hedges(Instant now, bool is_overdue);
   std::vector<ValidatorIndex> choose_leaders(Instant now, size_t leader_count);
 
   std::function<bool(ValidatorIndex)> is_reachable_;
@@ -68,6 +72,7 @@ class PromiseRouter {
   Duration packet_interval_{};
   Instant packet_time_;
   Duration mean_latency_{};
+  std::optional<Instant> hedge_time_;  // Since then a third leader has been asked, and none has promised.
 };
 
 }  // namespace tuvalo::protocol

@@ -9,8 +9,9 @@ constexpr Duration read_grace = 2ms;
 // A loop that is behind would spend its time on shorter ones.
 constexpr Duration unread_input_delay = 15ms;
 constexpr Duration max_refusal_streak = 1s;
-// A faulty validator can get orders pre-confirmed and still keep every one of them from executing.
+// A faulty validator can get orders pre-confirmed and still keep them from executing.
 constexpr Duration max_drop_streak = 500ms;
+constexpr int64_t saved_count_per_drop = 20;
 // A validator that is cut off names no leaders, so pre-confirmations excuse a stall, for up to this long.
 constexpr Duration max_excused_stall = 2s;
 // Of a pre-confirmation, on top of a round trip.
@@ -56,7 +57,7 @@ void ConnectionMonitor::add_latency_sample(Duration latency, Instant now) {
 
 void ConnectionMonitor::on_saved(bool is_preconfirmed) {
   if (!is_preconfirmed) first_refusal_time_.reset();
-  first_drop_time_.reset();
+  if (first_drop_time_ && --drop_debt_ == 0) first_drop_time_.reset();
 }
 
 void ConnectionMonitor::on_refusal(Instant now) {
@@ -65,9 +66,11 @@ void ConnectionMonitor::on_refusal(Instant now) {
   last_refusal_time_ = answer_time_ = now;
 }
 
-void ConnectionMonitor::on_drop(Instant now) {
-  if (!first_drop_time_) first_drop_time_ = now;
-  last_drop_time_ = now;
+// The drops of one fault of the chain are reported at different times, so only a later order prolongs a streak.
+void ConnectionMonitor::on_drop(Instant send_time, Instant now) {
+  drop_debt_ = (first_drop_time_ ? drop_debt_ : 0) + saved_count_per_drop;
+  if (!first_drop_time_) first_drop_time_ = last_drop_time_ = now;
+  if (send_time >= *first_drop_time_) last_drop_time_ = now;
 }
 
 void ConnectionMonitor::increase_backoff(Instant now) {

@@ -33,8 +33,8 @@ class ConnectionMonitor {
   void on_refusal(Instant now);
   // The outcome of a pre-confirmed order does not end a streak of refusals, because it may have been admitted long ago.
   void on_saved(bool is_preconfirmed);
-  // For an order that was not refused.
-  void on_drop(Instant now);
+  // For an order that was not refused, and was last sent at `send_time`.
+  void on_drop(Instant send_time, Instant now);
   void increase_backoff(Instant now);
   // Reverts the latest increase_backoff().
   void decrease_backoff() { recent_timeout_count_ = std::max(recent_timeout_count_ - 1, 0); }
@@ -86,6 +86,7 @@ class ConnectionMonitor {
   Instant last_refusal_time_ = Instant::min();
   std::optional<Instant> first_drop_time_;
   Instant last_drop_time_;
+  int64_t drop_debt_ = 0;  // The streak of drops ends after this many more saved orders.
   std::optional<Instant> grace_end_time_;
 };
 

@@ -27,6 +27,18 @@ TEST_F(ConnectionMonitorTest, LeavesAValidatorThatAnswersNoOrder) {
   EXPECT_EQ(measure_time_to_leave([this](Instant now) { monitor.on_frame(now); }), 202ms);
 }
 
+TEST_F(ConnectionMonitorTest, OnlyAnOrderThatFollowsTheFirstDropProlongsItsStreak) {
+  const auto poll_after_drop = [this](Duration send_time, Duration time) {
+    monitor.on_frame(start_time + time);
+    monitor.on_drop(start_time + send_time, start_time + time);
+    monitor.poll({.head_time = start_time + time}, start_time + time);
+    return monitor.poll({.head_time = start_time + time}, start_time + time + 2ms);
+  };
+  EXPECT_EQ(poll_after_drop(0ms, 400ms), MonitorAction::none);
+  EXPECT_EQ(poll_after_drop(399ms, 1300ms), MonitorAction::none);
+  EXPECT_EQ(poll_after_drop(400ms, 1400ms), MonitorAction::leave_dropping);
+}
+
 TEST_F(ConnectionMonitorTest, WaitsTwiceAsLongWhileEarlierOrdersArePreconfirmed) {
   const auto preconfirm_order = [this](Instant now) {
     monitor.on_frame(now);

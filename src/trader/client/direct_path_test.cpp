@@ -78,6 +78,22 @@ TEST_F(DirectPathTest, ASilentLeaderCostsNothingAndTwoCostAHedge) {
   EXPECT_THAT(trader.errors, IsEmpty());
 }
 
+TEST_F(DirectPathTest, AHedgeOfSeveralMessagesTakesARoundTripForEach) {
+  become_direct();
+  for (const size_t index : {1, 2}) chain.loop.silent_ports.insert(ScriptedChain::get_port(index));
+  const Instant start_time = chain.loop.get_now();
+  trader.submit(account, 3 * protocol::max_message_slot_count);
+  ASSERT_TRUE(chain.loop.run_until([&] { return trader.preconfirmed.back() == trader.submitted.back(); }));
+  EXPECT_LE(chain.loop.get_now() - start_time, 25ms);
+}
+
+TEST_F(DirectPathTest, ThreeSilentLeadersCostTwoHedges) {
+  become_direct();
+  for (const size_t index : {1, 2, 3}) chain.loop.silent_ports.insert(ScriptedChain::get_port(index));
+  EXPECT_EQ(trader.measure_preconfirmation(account), 14ms);
+  EXPECT_THAT(trader.errors, IsEmpty());
+}
+
 TEST_F(DirectPathTest, ADeadValidatorCostsNothingAndIsReplacedWithoutAHandshake) {
   become_direct();
   chain.validators[0].ingress.reset();
@@ -204,6 +220,26 @@ TEST_F(DirectPathTest, AMoveWorksAroundAnEpochChange) {
   chain.validators[0].ingress.reset();
   EXPECT_LT(trader.measure_preconfirmation(account), 15ms);
   expect_all_preconfirmed_and_saved();
+}
+
+TEST(StaleSchedule, IsReplacedByThatOfALeader) {
+  ScriptedChain chain{13};
+  TestClient trader(chain, 1, nullptr, PromisePath::direct);
+  const protocol::AccountId account = trader.add_account({make_test_key(0)});
+  chain.loop.one_way_delay = 2ms;
+  ASSERT_TRUE(chain.loop.run_until([&] { return trader.client->is_direct_path_ready(); }));
+  ASSERT_TRUE(chain.loop.run_until([&] { return chain.get_upcoming_leader(0) == 0; }));
+  std::optional<protocol::LeaderSchedule> first_schedule;
+  intercept_messages<protocol::LeaderSchedule>(chain, 1, [&](protocol::LeaderSchedule& schedule) {
+    first_schedule = schedule = first_schedule.value_or(schedule);
+    return true;
+  });
+  chain.loop.run_for(360ms);
+  EXPECT_EQ(trader.measure_preconfirmation(account), 12ms);
+  for (int count = 0; count < 500; ++count) ASSERT_EQ(trader.measure_preconfirmation(account), 4ms);
+  ASSERT_TRUE(trader.wait_until_resolved());
+  EXPECT_EQ(trader.saved, trader.submitted);
+  EXPECT_THAT(trader.errors, IsEmpty());
 }
 
 TEST(IdleDirectClient, ReportsNoStallWhenEpochsChange) {

@@ -60,6 +60,28 @@ TEST_P(FaultyValidatorTest, AForgedBalanceIsRejectedWhileAnotherThirdIsSilent) {
   EXPECT_EQ(read_account().value().view.balance, Money(7));
 }
 
+TEST_P(FaultyValidatorTest, ALightClientLeavesAValidatorThatVoidsSomeOfItsPromises) {
+  for (size_t index = 0; index < 40 && trader.errors.empty(); ++index) {
+    chain.is_losing_batches = index % 4 == 0;
+    trader.submit(account);
+    chain.loop.run_for(100ms);
+  }
+  EXPECT_THAT(trader.dropped, testing::IsSubsetOf(trader.preconfirmed));
+  EXPECT_GT(trader.saved.size(), trader.dropped.size());
+  EXPECT_THAT(trader.errors, ElementsAre(HasSubstr("keep being dropped")));
+  EXPECT_NE(trader.client->get_status().validator.value_or(0), 0);
+}
+
+TEST_P(FaultyValidatorTest, RareDropsCauseNoMove) {
+  for (size_t index = 0; index < 90; ++index) {
+    chain.is_losing_batches = index % 30 == 0;
+    trader.submit(account);
+    chain.loop.run_for(100ms);
+  }
+  EXPECT_THAT(trader.dropped, testing::SizeIs(3));
+  EXPECT_THAT(trader.errors, testing::IsEmpty());
+}
+
 TEST_P(FaultyValidatorTest, AForgedHeightIsRejected) {
   intercept_messages<AccountReply>(chain, max_faulty_count, [](AccountReply& reply) {
     auto& certified = std::get<ProvenAccount>(reply.result).proofs.back().certificate.header;

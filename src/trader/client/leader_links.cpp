@@ -57,6 +57,13 @@ void LeaderLinks::poll(const Link* primary, bool is_busy, Duration connect_timeo
   is_quorum_unreachable_ = committee->is_reached(protocol::Threshold::quorum, unreachable_stake);
 }
 
+void LeaderLinks::set_schedule_source(std::optional<protocol::ValidatorIndex> source) {
+  if (std::exchange(schedule_source_, source) == source) return;
+  for (const auto& [validator, entry] : links_) {
+    if (entry.link && entry.link->is_ready()) entry.link->set_schedule_subscription(validator == source);
+  }
+}
+
 void LeaderLinks::probe_link(Entry& entry) {
   entry.probe_time = context_.get_now();
   entry.link->send(protocol::StatusRequest{protocol::Height(UINT64_MAX)});

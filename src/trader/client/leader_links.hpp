@@ -22,6 +22,9 @@ class LeaderLinks {
   void poll(const Link* primary, bool is_busy, Duration connect_timeout);
   Instant get_next_deadline() const { return links_.empty() && !is_enabled() ? Instant::max() : next_poll_time_; }
 
+  // Subscribes to the schedule of `source`, and to no other.
+  void set_schedule_source(std::optional<protocol::ValidatorIndex> source);
+
   // Null unless the link is ready.
   Link* find_link(protocol::ValidatorIndex validator) const;
   // Whether each link has failed, or has all accounts logged in.
@@ -53,6 +56,7 @@ class LeaderLinks {
   LinkListener& listener_;
   std::map<protocol::ValidatorIndex, Entry> links_;
   bool is_quorum_unreachable_ = false;
+  std::optional<protocol::ValidatorIndex> schedule_source_;
   Instant next_poll_time_ = Instant::min();
   std::optional<Instant> frame_time_;
   Instant window_start_time_;

@@ -99,6 +99,7 @@ void Link::connect(const Result<net::Address>& address, const net::CertificateCh
 
 void Link::start(net::ConnectionPtr connection, bool is_subscribed) {
   connection_ = std::move(connection);
+  has_updates_subscription_ = is_subscribed;
   connection_->start(
       {.on_frame = bind_weakly([](Link& link, ByteView frame) {
          if (const Result<> handled = link.handle_frame(frame); !handled) link.fail(handled.error().message);
@@ -253,6 +254,7 @@ void Link::log_in_next_accounts(bool is_busy) {
 }
 
 void Link::subscribe_to_updates() {
+  has_updates_subscription_ = true;
   send(protocol::Subscribe{.has_leader_schedule = has_schedule_subscription_});
   logins_.clear();
   next_login_index_ = 0;
@@ -261,7 +263,7 @@ void Link::subscribe_to_updates() {
 
 void Link::set_schedule_subscription(bool is_subscribed) {
   if (std::exchange(has_schedule_subscription_, is_subscribed) == is_subscribed) return;
-  send(protocol::Subscribe{.has_leader_schedule = is_subscribed});
+  send(protocol::Subscribe{has_updates_subscription_, is_subscribed});
 }
 
 void Link::subscribe_to_markets() {

@@ -117,6 +117,7 @@ class Link : public std::enable_shared_from_this<Link> {
   AccountIndex next_login_index_ = 0;
   std::optional<protocol::AccountId> awaited_login_;
   std::optional<protocol::Signature> connection_signature_;
+  bool has_updates_subscription_ = false;
   bool has_schedule_subscription_ = false;
   bool has_markets_subscription_ = false;
 };

@@ -21,7 +21,7 @@ std::string_view describe_cause(MonitorAction action) {
     case MonitorAction::leave_stalled:
       return "it shows no recent block";
     case MonitorAction::leave_dropping:
-      return "every order that it takes is dropped";
+      return "orders that it takes keep being dropped";
     case MonitorAction::leave_refusing:
       return "it refuses every order";
     default:
@@ -130,6 +130,7 @@ void Session::poll() {
     }
   }
   leader_links_.poll(connector_.get_primary(), orders_.get_unresolved_count() > 0, monitor_.get_connect_timeout());
+  leader_links_.set_schedule_source(schedule_source_.get_leader());
   witness_links_.poll();
   reader_.poll(monitor_.get_connect_timeout());
   if (context_.get_now() >= recovery_.get_next_deadline()) recovery_.poll(monitor_.get_connect_timeout());
@@ -241,6 +242,7 @@ void Session::adopt_primary(Link& link) {
   stall_prober_.on_progress(context_.get_now());
   min_round_trip_ = link.get_round_trip();
   orders_.record_move();
+  schedule_source_.reset_to_primary();
   ++primary_count_;
   is_primary_new_ = true;
   halt_monitor_.on_move(context_.get_now());
@@ -258,7 +260,10 @@ void Session::on_close(Link& link, const Error& error) {
   is_review_due_ = is_review_due_ || context_.has_unsupported_epoch;
   leader_links_.release(link);
   witness_links_.release(link);
-  if (link.get_validator()) router_.on_declined(context_.get_now(), *link.get_validator());
+  if (link.get_validator()) {
+    router_.on_declined(context_.get_now(), *link.get_validator());
+    schedule_source_.on_close(*link.get_validator());
+  }
   request_poll();
   if (!connector_.release(link)) return;
   if (link.has_timed_out()) monitor_.increase_backoff(context_.get_now());

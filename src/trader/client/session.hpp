@@ -13,6 +13,7 @@
 #include "client/reader.hpp"
 #include "client/recovery.hpp"
 #include "client/refusal_search.hpp"
+#include "client/schedule_source.hpp"
 #include "client/stall_prober.hpp"
 #include "client/synchronizer.hpp"
 
@@ -193,6 +194,7 @@ class Session final : public Client,
   HeldPromises held_promises_;
   protocol::PromiseRouter router_{
       [this](protocol::ValidatorIndex leader) { return find_leader_link(leader) != nullptr; }};
+  ScheduleSource schedule_source_;
   std::pair<std::optional<protocol::ValidatorIndex>, Instant> last_credit_decline_;
   Instant light_end_time_ = Instant::min();  // Until then a direct client goes through its validator.
 

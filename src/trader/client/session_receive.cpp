@@ -169,6 +169,7 @@ Result<> Session::handle(Link& link, protocol::Preconfirmation& message) {
   // Around an epoch change, an honest validator can pass on a promise before that epoch's proof.
   if (!link.get_validator() || !is_known_epoch(epoch)) return {};
   router_.on_promised(*link.get_validator());
+  schedule_source_.on_promised();
   // A promise of another witness is worthless, because that copy may be invalid.
   const auto find_awaited_bundle = [this](const crypto::OrderFingerprint& promised) {
     Bundle* bundle = orders_.find_bundle(promised.commitment);
@@ -415,10 +416,10 @@ void Session::review_orders() {
 }
 
 void Session::drop_orders(Bundle& bundle, bool is_skipped_only) {
-  if (bundle.has_left && !bundle.is_refused) monitor_.on_drop(context_.get_now());
   ActionStream& stream = context_.accounts[bundle.account].actions;
   visit_unresolved_orders(bundle, [&](size_t index, const OrderRef& order) {
     if (is_skipped_only && !is_skipped(bundle, index, stream)) return;
+    if (bundle.has_left && !bundle.is_refused) monitor_.on_drop(bundle.send_time, context_.get_now());
     stream.stop_waiting_for(bundle.get_sequence(index));
     resolve_order(bundle, index);
     context_.get_listener().on_dropped(order);

@@ -54,13 +54,19 @@ Link* Session::find_leader_link(protocol::ValidatorIndex validator) const {
 }
 
 Result<> Session::handle(Link& link, const protocol::LeaderSchedule& schedule) {
-  if (&link == connector_.get_primary()) router_.set_schedule(context_.get_now(), schedule);
+  const bool is_primary = &link == connector_.get_primary();
+  if (link.get_validator() &&
+      schedule_source_.accept_schedule(is_primary ? std::nullopt : link.get_validator(), schedule.slots.empty()))
+    router_.set_schedule(context_.get_now(), schedule);
   return {};
 }
 
 Result<> Session::handle(Link& link, const protocol::PromiseDeclined& declined) {
   const Instant now = context_.get_now();
   if (link.get_validator()) router_.on_declined(now, *link.get_validator());
+  if (declined.reason == protocol::DeclineReason::not_leading && link.get_validator() &&
+      &link == leader_links_.find_link(*link.get_validator()))
+    schedule_source_.on_not_leading(*link.get_validator());
   // One faulty leader must not be able to turn the direct path off.
   if (declined.reason == protocol::DeclineReason::no_credit) {
     const auto [leader, time] = std::exchange(last_credit_decline_, {link.get_validator(), now});
@@ -155,6 +161,7 @@ void Session::request_promises(OrderPacket& new_orders, uint64_t first_new_numbe
   if (primary != nullptr && monitor_.get_frame_time() - start_time >
                                 direct_timeout + 2 * primary->get_round_trip() + monitor_.get_queue_allowance()) {
     light_end_time_ = now + light_duration;
+    schedule_source_.reset_to_primary();
   }
 }
 
@@ -165,8 +172,11 @@ void Session::repeat_request(Link& link, const PromiseRouter::Request& request) 
     Bundle* bundle = orders_.find_unanswered(number, context_.head.get_height());
     if (bundle == nullptr) continue;
     slot_count += bundle->contents->get_slot_count();
-    // A longer backlog is a queue, which more copies would only lengthen.
-    if (slot_count > protocol::max_message_slot_count) break;
+    // A longer backlog is a queue, which more copies would only lengthen. So one message is in flight at a time.
+    if (slot_count > protocol::max_message_slot_count) {
+      router_.on_truncated(request, number);
+      break;
+    }
     bundle->has_several_copies = true;
     packet.bundles.push_back(bundle->contents);
     packet.accounts.push_back(bundle->account);
