@@ -34,3 +34,15 @@ reads each block once for all viewers, and skips blocks whose public hash is tha
 
 The ticket first asked for an answer at pre-confirmation. An order refused for margin then read "sent" in the ticket, and
 its refusal showed only in one tab. It now waits for the saved outcome; the table still shows each step.
+
+## The trading page's latency and size
+
+Headless Chromium, a relay and a devnet of 4 validators shared 3 cores of a busy host, during the development of release 0.6.0.
+
+| What | Result | Measured by |
+|---|---|---|
+| A new wallet's account, deposit, two trades and withdrawal, until it has its tokens back | 14 s. The deposit takes 5.6 s and the withdrawal 5 s, with a dispute period of 3 s | `tests/web/wallet_round_trip.test.js`, which prints each step's time. Proof profile `none` |
+| From a click to the pre-confirmation, with the write to IndexedDB | Median 35 ms, at most 88 ms | The tooltips of 20 limit orders. 120 markets, proof profile `standard` |
+| From a click to the saved order | Median 74 ms, at most 117 ms | The same |
+| From a reload to an enabled ticket | 0.6 s | The same devnet, three reloads |
+| The script | 230 KB with gzip | `gzip -c build/web/main.js \| wc -c` |
