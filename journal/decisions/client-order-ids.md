@@ -36,7 +36,7 @@ With pegs and the larger `PlaceOrder`, the ratios became 0.87 and 0.83.
 ## A permutation in each chunk
 
 On an Intel Xeon the chunks cost a fifth of the corpus's time: eight cache lines to prefetch, and half of them to move at an insert. Now a run keeps its slot, and 64 bits in the chunk's header order the slots. The runs'
-last ids fill two lines, and a bit for each slot says whether the run has a single id. So a scattered id reads two lines and writes a third. That gained 1 to 9% ([figures](exchange-speed.md#fifth-pass-back-to-the-speed-of-release-050)).
+last ids fill two lines, and a bit for each slot says whether the run has a single id. So a scattered id reads two lines and writes a third. That gained 1 to 9% ([figures](exchange-speed.md#fifth-pass-toward-the-speed-of-release-050)).
 Counting the 16 last ids now beats a binary search, which would need the permutation at each step.
 
 A buffer behind a Bloom filter was not tried again. It helps only until an account's first merge, which the corpus's 48 ids per account rarely reach.

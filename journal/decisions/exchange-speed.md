@@ -198,7 +198,7 @@ The profile of the replay shows why:
 
 One copy of the state costs 0.43 µs per order in that replay.
 
-## Fifth pass: back to the speed of release 0.5.0
+## Fifth pass: toward the speed of release 0.5.0
 
 On an Intel Xeon (2 MiB L2), version 4 replayed the corpus at 0.76-0.78 of release 0.5.0's speed. Each row adds to the row above. A figure is the best of 9 to 21 runs, each a new process on one core, over the
 best of 0.5.0's runs in the same rounds. Other jobs kept the machine at a load of 80 to 200, where medians moved by 15% and best runs by about 2%. Fills and state hashes are the same in every row.
@@ -222,6 +222,18 @@ best of 0.5.0's runs in the same rounds. Other jobs kept the machine at a load o
 | `-fno-tree-slp-vectorize` | 1.04 | 0.99 |
 
 The two rows about the replay, 4 to 7% together, speed up only `tuvalo replay`, which has no such prefetch in 0.5.0. The others are in every validator.
+
+Release 0.5.0 against `9adc103a` on an otherwise idle 32-vCPU AMD EPYC virtual machine, one core, five alternating rounds, in millions of events/s. A round's figure for the corpus is the median of nine runs.
+The last two traces were not tuned to: `scripts/write-large-state-trace --orders 600000 --rate 150000`, with and without `--steady`.
+
+| Trace | 0.5.0 | Now | Ratio of the medians |
+|---|---|---|---|
+| `normal` | 6.31 (6.03-6.48) | 5.78 (5.49-5.96) | **0.92** |
+| `flash-crash` | 5.60 (4.37-6.63) | 5.68 (5.54-6.01) | 1.02, within the noise |
+| 400,000 accounts, orders and cancels | 1.64 (1.59-1.65) | 3.79 (3.30-3.96) | 2.3 |
+| 400,000 accounts, a growing book | 1.25 (1.16-1.32) | 2.28 (2.16-2.44) | 1.8 |
+
+So **the goal is missed on that processor** for `normal`. It was not profiled there. Most of the gain on the generated traces predates this pass, which added 10 to 30% to them on the Xeon.
 
 **GCC took the order path for cold.** Its static estimate lowers a block's frequency at each early return, and a placement has dozens. So the code after the checks was optimized for size:
 `rep movs` copied the event, twice, and `div` divided by 10,000. Both showed only in `perf annotate`, because callgrind counts each as few instructions.
