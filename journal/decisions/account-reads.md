@@ -77,3 +77,8 @@ state: a revocation could overtake an answer from the replica and leave the revo
 A quota per account alone lets ten large accounts take ten times as much. Multiplying the charge by the number of readers leaves a
 large debt after a crowd has gone. So one budget of 400,000 items a second repays all debts in equal shares every 10 ms. Bystanders' latency
 under such reads was not measured on real processes.
+
+## Details as of release 0.6.0
+
+Updates of the last 256 blocks, up to a million orders, come from memory. Older ones come from the store. Accounts take turns. A request for updates that
+waits for more than 1 s is refused as `over_quota`, and the SDK asks another validator.

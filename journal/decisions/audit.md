@@ -124,3 +124,35 @@ Seven validators in network namespaces, with overlapping kills, pauses, cuts and
 - **`check` failed on a correct chain.** A validator that lagged during funding sent `load` its traders' registrations, which no history held.
 - **Orders that execute after a later one** were unexplained before. In an instrumented run, some validator had refused all 1,014 of those whose client
   saw no refusal, and a run without refusals had none.
+
+## Details as of release 0.6.0
+
+The audit reads each history once. It holds the records of about 100 blocks, the books, and 32 bytes of each stealth output. One
+thread recomputes the trades, which sets its speed: about a minute for a cascade of 9,000,000 orders and 40,000 traders, on one core of a busy host.
+
+`tests/audit/planted_violation_test.cpp` records a real run, plants violations of each promise in its history or in a node's
+replies, and requires the audit to name each. `fill_checker_test.cpp` runs the audit against the exchange
+on what a devnet's load does not reach: margin tiers, stale marks, market states, isolated margin, amendments, funding hours and
+deferred work. `cascade_test.cpp` does so for cascades of up to 24,000 accounts. `planted_trade_test.cpp` plants wrong amendments, margins, fund payments,
+rankings, ties, fill numbers and refusals.
+
+| Part of P2 | How |
+|---|---|
+| Every outcome and event, in its order and its block; balances, positions, withdrawals, transfers, fee tiers, fill numbers and funding rates | The model executes each block from the actions and the public result alone, with the block's limits on work |
+| Ties between accounts | By the traders' order of registration, which is ascending unless `devnet fund` wrote a `registration-order` file into the devnet's directory |
+| Deposits | Each credit must match one that a client requested. Its height comes from the update |
+| The insurance fund | Without the model: it pays nobody, so no fee but a maker's is negative and nothing is written off |
+| Insolvent accounts | No account may stay due for deleveraging for 200 blocks |
+
+- The withdrawal queue. It accepts a withdrawal's refusal for that cause.
+- Which old client order ids an account has forgotten. It accepts `client_order_id_too_old` only for an id that is not open. A hashed id also needs an account
+  that can have forgotten one. Any other must be among more than 96 runs, not between the ids of a counter with a step, and not above the highest id of 16 orders earlier.
+- The chain-wide limits of 4,194,304 resting and 2,097,152 trigger orders. It reports a refusal for that cause as a wrong result.
+- Oracle prices against their feeds.
+- Trade keys, which the load does not send.
+- The order within a block whose bodies every node has pruned, or some of whose witnesses no listed node has. It then trusts the positions in the certified outcomes.
+- The signatures and Merkle paths of pre-confirmations and drops. The SDK verifies them, and a history holds what it accepted.
+
+The reference model has only the rules of protocol version 4. On a chain that started earlier, the node's own exchange recomputes the trades, first
+under the old rules and then after the migration. A wrong or missing update is a violation there too, but a mistake in the exchange's rules is not found.
+The audit does not check there that deleveraging is timely, and checks the insurance fund only once the bankruptcies that the old rules left are written off. A note gives the height up to which the reference model agrees.

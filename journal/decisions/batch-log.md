@@ -69,3 +69,17 @@ tear.
 
 The first version pruned down to the cap exactly. A test of the ledger showed the log above its cap between two calls, so
 it now leaves room for twice the last interval's appends.
+
+## Details as of release 0.6.0
+
+Segments of 64 MiB, or an eighth of the cap if that is less. Each record has a checksum for its header and one for its
+payload, both seeded with its position. Batches that arrive together share a write. Write-back starts every 256 KiB, so the sync before a vote waits only for the
+last few records.
+
+A batch's entries and its witnesses are separate records. A validator logs only the witnesses that it
+is sent or needs for a vote. A stored block names those records, so that the HTTP API can
+serve them until they are pruned. A replay does not read them.
+
+A record is *pending* until a finalized block at or after it is durable in the results. Pending batches and witnesses can be read
+by digest. Each segment starts with the list of pending records, so a restart reads one segment and those records, however long the log is. A damaged payload
+loses one record, and a damaged header the rest of its segment.

@@ -100,3 +100,17 @@ The tester then changed one thing, which nobody else has read: `payWithdrawals` 
 - The token's issuer can block the contract or pause the token.
 
 [bridge-process.md](bridge-process.md) has the chain's side, the process, and the three later changes to the contract.
+
+## Details as of release 0.6.0
+
+The contract records what it has paid of each leaf, so no checkpoint pays one twice. Each limit is a token bucket: it allows its amount at once, and refills
+by that amount per hour or day. A withdrawal that exceeds what is available is paid in parts, by repeated calls. All withdrawals share the limits, in the
+order of the calls, so a large one can delay the others. If a transfer does not lower the contract's balance, whatever the token returns, the contract
+emits `TransferFailed`, pays the rest of the batch, and keeps that withdrawal payable. The bridges simulate its payment in their turns, and send it again once it would succeed.
+
+| What | Result | Measured by, in `tests/bridge/` |
+|---|---|---|
+| A deposit | 87,000 gas | `bridge_contract.test.js`, on anvil, with 21 validators of which 15 sign, 2^24 leaves and new recipients |
+| A checkpoint | 262,000 gas | The same |
+| A batch of 100 withdrawals | 90,000 gas each | The same |
+| From a deposit's finality to the trader's balance | 0.15 to 0.31 s | `bridge_round_trip.test.js`: 10 deposits in two runs, 4 validators on 3 shared cores, proof profile `none`. The devnet polls every 100 ms; the default `poll_interval_ms` adds up to 0.4 s |

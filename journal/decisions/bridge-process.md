@@ -69,3 +69,18 @@ reverted with an underflow. The devnet now starts it at the saved block's time.
 An independent tester (a model) found or fixed B1 to B16 in [the bugs](../bugs/), of which B13 and B14 are open. It then ran 4 validators for 200 s with 52 deposits and 90 withdrawals, under an hourly limit of 300 USD, a blocked recipient,
 33 reorganizations, 21 kills, pauses or wipes of processes, 9 damaged files and 9 outages of an RPC proxy that also lagged, and omitted, repeated and reordered logs. Every balance matched to the micro-USD, with 18 partial payments and no lock.
 Deposits of 2^52 micro-USD, deposits to unknown accounts and operators, three set changes during an outage of the EVM node, 3,000 random signature requests and peers that answer slowly or with garbage showed no defect.
+
+## Details as of release 0.6.0
+
+| Event | What the process does |
+|---|---|
+| A reorganization | It reads the blocks that are not final again at each new head, and resends a lost transaction |
+| A reorganization of final blocks | It reads all logs again. A credited deposit that is gone or has changed then locks the contract |
+| The EVM node fails, lags or omits logs | It uses logs only if they add up to the contract's own counters, and otherwise reads them all again. It halves a page of logs that is refused. A head older than a quarter of the dispute period, and than 30 s, is the problem `evm_head` |
+| A transaction is stuck | It replaces it every `resend_interval_ms`, with higher fees up to `max_fee_gwei` |
+| Another bridge is down | The bridges take turns of `relay_delay_ms` for each transaction. A checkpoint or handover needs the bridges of a quorum |
+| A restart | It reads the logs from `first_block`. Its files are `withdrawals`, 56 bytes each, and `membership`: the other bridges' URLs, and whether its validator has left |
+| `membership` is lost or damaged | Its validator's next answer replaces it. Until then the process signs holds but collects no signatures |
+| `withdrawals` is lost or damaged | It refills it from the validator and the other bridges, checked against the chain's root |
+| A key rotation | Set `next_consensus_key_file` here too, and restart. Keep the old key until `signing_epoch` has reached `chain_set_epoch` |
+| Its validator leaves | Keep it running until then too: the handover needs a quorum of the old set |

@@ -85,3 +85,32 @@ validators, proof `none`, data in memory, no order load, on a busy machine. Medi
 
 A first attempt measured one chain as it passed each count, 22 minutes apart, and gave 4.6 against 6.8 s. The machine's load had
 risen by half in between. The 45M outputs between the two counts took 163 bytes each.
+
+## Details as of release 0.6.0
+
+1. **Collect.** The batches and verdicts come from memory. A batch that was evicted, or received before a restart, is read
+   from the batch log, and peers' requests are served the same way. If one is missing for 100 ms, or the block is 8
+   behind, the certified block is also fetched from a peer.
+2. **Execute.** Opening, applying and settling are a pipeline on separate threads.
+3. **Sign.** The validator broadcasts its signature on the result root.
+4. **Certified.** With matching signatures from more than a third of stake, the result goes to traders and to the store.
+   Nothing is stored before this, so the store never holds a result that only this validator computed.
+5. **Quorum.** With signatures from a quorum, the certificate can go into a proposal. The store keeps the quorum only for a height that
+   publishes withdrawals.
+
+A signature is verified only when it completes a threshold, largest stake first. A validator that lacks signatures sends its
+own again and asks for the others' every 200 ms, so a block finalized just before a halt is certified.
+
+A snapshot is taken every `snapshot_blocks` heights (200 by default, fixed in the genesis), and 40 blocks into each epoch,
+after which no block needs the previous epoch's key. The replica pauses there
+to be serialized, so the live state never does. A snapshot is skipped if the replica is
+more than 128 blocks behind, or if two earlier snapshots are not stored yet. It is stored once a block is 0.9 s newer than its own, so that a validator
+that restarts in a halt replays a heartbeat of every account. Each snapshot, taken or downloaded, is decoded
+before it supersedes an older one. If a taken one does not decode, the validator logs that and keeps the older snapshots with the bodies after them.
+
+| A peer that | Costs |
+|---|---|
+| Is slow or dead | One delay of 300 to 500 ms, after which the request also goes to another peer. Faster peers get more requests |
+| Sends bad data | That reply. The peer is skipped for 0.5 s, doubling up to 8 s |
+| Lies about its height or snapshots | A request. Conclusions about the chain take more than a third of stake |
+| Floods requests | Its turn. Peers are served in rotation, one request at a time, with 48 queued per peer. Requests for history wait apart, and slow the others by half at most |

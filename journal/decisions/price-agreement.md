@@ -33,3 +33,19 @@ The default of 1% is a judgement. In a crash, venues may diverge further, and th
 ## Alerts
 
 The feeder sends two counts with its prices, and the validator exports them on the operator listener. A listener of the feeder's own would give labels per source, but needs a port and a scrape job, so the alert would be off by default.
+
+## Details as of release 0.6.0
+
+Frozen sources never outvote a live one. A source counts against a dissenting one only once it has changed, in price or timestamp, since that one took
+its price. An outage of the dissenter, or its move by more than `max_deviation_bps`, starts this anew. So in a quiet market a wrong source withholds the price until two
+others change. `time_pointer` shortens that wait.
+
+A source whose last price was outside `max_deviation_bps` has no vote until its price changes, or the others return to it. That holds
+through an outage of the source and a restart of the feeder.
+
+| Venue | Its limit per address | The feeder's share |
+|---|---|---|
+| Binance spot | Request weight 6,000 a minute; the list of prices has weight 4 | 8% |
+| OKX | 20 requests in 2 s | 20% |
+| Bybit | 600 requests in 5 s | 2% |
+| Pyth's public Hermes | 30 requests in 10 s | 67% |

@@ -22,3 +22,23 @@ Account updates are read one account at a time. Sealing each update alone would 
 whole height would decrypt megabytes for one read. They are a sealed directory and 32 KiB sealed chunks. One read with its
 Merkle path takes 53 µs among 100 updates and 0.9 ms among 5,000 (`storage_bench`, shared Zen 5 virtual machine). It
 grows with the count because it decrypts the directory and rebuilds the tree.
+
+## Details as of release 0.6.0
+
+A stealth output takes 160 bytes on a validator. A height's account updates are a sealed directory and sealed chunks of
+32 KiB, so reading one account decrypts the directory and usually one chunk. A block with any update takes at least one
+whole chunk, because updates and snapshots are padded.
+
+| File | Noticed when it is lost, truncated or replaced | Then |
+|---|---|---|
+| `results/`, the file being written | At the next block | The stated range shrinks, `/v1/health` answers 503, and the heights are fetched from peers |
+| `results/`, older files | Within one pass | The same. Updates under another storage key stop the node |
+| `safety`, `signed-results`, `fetched-blocks` | At the next write | It is created again with the current record |
+| `bodies/`, the segment being written | At the next sync | A new segment starts, and blocks that are not yet stored write their batches again |
+| `bodies/`, older segments | On a validator, at a read. On an observer, within a pass | A validator states no range of bodies, and answers 404 or 503. An observer fetches them |
+| `results/manifest`, `snapshots/`, `snapshot-hashes`, `snapshot-votes` | Not noticed | The next sync or snapshot replaces them |
+| `deposits`, `secrets/`, `leaves/`, `retained-keys` | At the next start, or for `leaves/` at a read | The node runs from memory, and the table above applies |
+
+A failed sync is never retried, because the kernel may have dropped the pages. After you free the disk, start the node
+again: everything that it had confirmed was synced before. At that start it writes the safety file again, and any segment of the batch log
+whose sync had failed.

@@ -27,3 +27,10 @@ with many validators. Fixed slots of that size would make every simulated valida
 start at 16 KiB, and a record that outgrows its slot replaces the file atomically. Reviewing that change showed another
 gap: a process killed between the rename and the directory sync, followed later by a power cut, would bring the old file
 back. Opening now syncs the directory too.
+
+## Details as of release 0.6.0
+
+Two slots of 512-byte sectors, written in turn, with one `fdatasync` per write and no change of size. Each sector is a
+frame that names its write. Valid sectors of different writes mean that the last write was interrupted, and the other
+slot is current. An invalid sector means damage, and no record is returned. This relies on a disk that writes a sector
+atomically; on one that does not, a power loss reads as damage, which is safe. A record is at most 1 MiB.

@@ -34,3 +34,14 @@ rounds. Leaving out commit votes on blocks that are already final, with one proc
 showed that the swarm's disk had reported the sync before it made the write: the two were separate events, and a pause
 that replaced a longer pause let the second overtake the first. The sync event now follows from the write event. The check
 is unchanged.
+
+## Details as of release 0.6.0
+
+| It learns of the other branch from | Check |
+|---|---|
+| A finality proof or a fetched block | The block's hash and its parent's are compared with its own final blocks |
+| Result votes or an epoch proof | The signed block hash, result root and validator set are compared with its own |
+| A snapshot offer | Before downloading, it asks peers for their certificates of its own last heights. Peers that lack those heights count as agreeing after 2 s, and the backfill then makes the comparison |
+| A peer's first message since its own start | It compares their certificates before it takes or serves votes, finality proofs or epoch proofs. A validator whose chain has advanced waits 300 ms, so that the returning one stops first |
+| A gap below a block that it knows to be final | It takes no block or snapshot in the gap from a peer that has not shown the block at the gap's top, unless parent hashes link them to it. After a start, it exchanges no proofs with such a peer either. A shorter branch is so compared once it reaches that height |
+| Nothing | Every 250 ms it compares one peer's certificate of the highest height that both hold |

@@ -74,3 +74,16 @@ applied by the live state at once, while its speculation settles.
 
 I could not show the gain. Three alternating pairs at a load average of 32 to 45 differed more within a version than between them. In the run above, at a load
 average of 23, finality p99 was 148 ms in the crash's second and 85 to 156 in the others.
+
+## Details as of release 0.6.0
+
+| Then | Effect |
+|---|---|
+| That block becomes final with those verdicts | The result is signed at once |
+| Another block becomes final, or a verdict rejects an order | The live state is rolled back: a copy of the replica replaces it, and executes the final block. Speculation then pauses for 50 times the rollback's duration |
+| The block becomes final before its speculation ends | The next blocks are applied meanwhile. Only their settlement waits |
+| The previous block has no result yet, or the replica is more than two blocks behind or encodes a snapshot | Speculation waits |
+
+Reads, votes and snapshots never see a speculative state. One invalid order costs one rollback. If a second block has one
+within 100 blocks, speculation waits for the verdicts of the lanes that carried them, until 100 blocks have had none. It then gains
+only the time between those lanes' last verdict and the block's.

@@ -41,3 +41,8 @@ The cache keeps the lowest 65,536 links of an account. An account with more is w
 
 Validators now prune at different heights. The TypeScript SDK closed once a quorum lacked an update, without asking the rest. The C++ SDK searched only one validator for the oldest update that is left.
 Both now ask all. Both also gave up while the only holder said `over_quota`. They now wait for it, but for 5 minutes at most, because a faulty validator can say that for ever.
+
+## Details as of release 0.6.0
+
+A start reads no update, and memory holds one size per file. Each update links to the account's previous one, so a client that missed N updates costs about 2N reads,
+however old they are. The validator caches those links for 256 accounts. If the first page takes over 0.5 s, it answers `over_quota` and goes on searching.

@@ -60,3 +60,21 @@ over public HTTP first; they are verified from the genesis, so the URL need not 
 Five validators and one observer on a shared 32-core machine, loopback, proof profile `none`, 1,000 orders/s for 25 s,
 an epoch every 100 blocks, with one join, one departure and one stake increase: the longest gap between blocks was
 88, 76 and 80 ms in three runs, and no order was dropped or unresolved.
+
+## Details as of release 0.6.0
+
+1. Six blocks before the epoch's scheduled end, execution fixes the pending set.
+2. A member of both sets deals a fresh secret to the pending set alone. If no key is announced, another starts every
+   400 ms.
+3. Each member checks the secret against its public keys, syncs it to disk and acknowledges.
+4. The dealer submits a quorum of acknowledgements. The block that records the certificate of that result ends the epoch.
+
+A member that missed the secret asks its peers, who answer members of that epoch only. Validators delete a secret after
+32 epochs. A pending set that deals no key in 200 blocks is chosen again, and the old set carries on meanwhile.
+
+A block carries an order if it has the order's entry, under a key that is still in
+use. No certified block has an entry whose witness was altered.
+The request and the evidence name the order by a hash that only its trader and the validators can recognize.
+
+At every height, genesis stake + operators' deposits + fees paid = withdrawn + slashed + all balances, bonds and
+unbonding stake.
