@@ -34,7 +34,7 @@ That change alone shortened the longest gap with stalling hosts from 302 to 237 
 The last row was measured for all batches. It is kept only for carried ones, because a stalled relay's second copy [fills busy links](finality.md).
 
 What remains in the three longest runs: 50 to 95 ms until a live leader starts to build, 20 to 30 ms to fetch batches, and 15 to 30 ms to fetch witnesses.
-A pre-confirmation is late when three leaders in a row are dead, since a client asks no fourth. Votes on the prefix that a voter holds were not tried.
+A pre-confirmation was late when three leaders in a row were dead, until clients [asked a fourth](promises-through-faults.md). [K40](../bugs/k40-gap-after-a-power-loss.md) shortens the gap. Votes on the prefix that a voter holds were not tried.
 
 ## 100 validators
 

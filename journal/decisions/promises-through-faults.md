@@ -34,3 +34,39 @@ in each of the four worst seconds, while blocks went on every 50 ms. `peak_model
 
 **Wrong guesses.** A move to another validator, its logins and its resent orders delayed no promise measurably, and neither did a restarted validator. One run of kills at 50,000 orders/s refused 8%, after rounds of 340 ms
 before any kill. It shared its disk with compilers, and was not traced further.
+
+## Changes
+
+| Change | Other options |
+|---|---|
+| **Skipped rounds.** A leader counts one of the rounds that a quorum will skip, whatever the reason. If two of them get a block after all, it does not propose, as before | Counting its own suspicions too would help at a fault's onset, but they are more often wrong. The open round keeps the stricter rule, because priority depends on it |
+| **Fourth leader.** If no promise follows the hedge within another hedge delay, a client asks a fourth | Widening the hedge for as long as one order is unanswered would add two thirds to the requests whenever leaders ignore an order. A fifth leader must hold its promise |
+| **Schedule source.** After two leaders decline with no promise between, a client subscribes to the second one's schedule | A schedule in each decline would let one faulty leader misdirect its clients in every turn. A move to another validator resends orders, and epoch changes would cause needless ones |
+| **Complete hedges.** A hedge is at most one message of 512 orders, and the C++ SDK took the rest for sent. It now sends the next message once that one has answers | Sending all at once would add to the queue that usually causes the hedge. The TypeScript SDK had no such fault |
+
+The p99 of the worst 2 s, in three alternating runs each. Each row includes those above. The first two columns ran beside simulator tests of lower priority, and are noisy.
+
+| Build | 4 of 13 slowed | Then 4 of 13 paused | 3 of 10 paused | Each of 10 slowed in turn |
+|---|---|---|---|---|
+| Before | 74, 88, infinite | 72, 66, 103 | | |
+| Skipped rounds, with the changes of [K40](../bugs/k40-gap-after-a-power-loss.md) | 22, 38, 9.3 | 8.6, 7.0, 9.2 | 6.5, 41, 5.8 | |
+| Fourth leader | 214, 41, 39 | 34, 28, 16 | 3.8, 5.1, 6.8 | 9.7, 5.5, 8.8; longest waits 43, 132, 50 |
+| Schedule source | 9.0, infinite, 26 | 8.6, 7.9, 25 | | 5.5, 6.3, 8.6; longest waits 80, 14, 11 |
+
+The fourth leader's row is worse in the first two columns, where it cannot help. I found no cause. The third column ran alone to decide it. In `peak_model` with a power loss it took two seeds of 24 from a p99 of 19 and 15 to 7.
+An infinite p99 had about 0.2% of its run refused. Six of the twelve runs with four slowed validators had 1 to 37 orders dropped, on builds with and without the changes.
+Complete hedges were tested only in virtual time: with two silent leaders, 1,536 orders are pre-confirmed within 25 ms.
+
+## On the hosts
+
+Two runs of kills had the log lines, on different and noisier hosts, so they do not compare. The build before these changes had a p99 of 28 ms, and one without the last two had 47 and 0.003% refused. The bare round trip's p99 was 38 and 42 ms.
+In both, four fifths of the waits over 25 ms had no decline and no held promise: the reply itself was late. In the traces that I read, the load host had stalled, or the busiest client was in a requote burst. That client's hedges were cut short, and
+its orders then waited for their outcomes.
+
+The spike in a load's first second was in two traces. One had that client's first burst, and the other two leaders that stalled together for 150 ms. I found no cause that is specific to a start.
+
+## What is left
+
+- When several consecutive leaders become slow at once, a quorum needs up to a second to agree on it. Rounds time out meanwhile, with gaps of 120-600 ms.
+- Four consecutive leaders that fall silent in the first one's turn leave nobody to promise until they are suspected.
+- A held promise is still discarded when its order reaches an earlier block.
