@@ -19,5 +19,27 @@ The generator also gives light clients their own threads, since no real maker sh
 
 The first version forgot to restore the client's position in its ranking of validators. After six returns its next move went to the validator that it was leaving, which the second test below found.
 
+6,667 clients at 25,000 orders/s for 10 s on 3 shared Xeon vCPUs, and 4 validators on 3 more, with proof `none`. In turn, the validators and the generator were each stopped three times for 120 ms.
+The runs alternated. The changes, which include [C77](c77-accept-queue-overflows.md)'s, were not measured apart, except that a version without the check for unread input still dropped orders in two such runs of three.
+
+| | Refused | Dropped | Light clients' p99, ms | Failovers and failed attempts |
+|---|---|---|---|---|
+| Before | 84; 918; 1,351 | 11,622; 0; 6,392 | ∞; 414; ∞ | 9,693; 1,039; 6,929 |
+| After | 0; 0; 0 | 0; 0; 0 | 167; 156; 156 | 1,391; 752; 810 |
+
+On 21 validator hosts and 6 load hosts, at 150,000 orders/s for 20 s with proof `none`, one run each in turn. Latencies are p50 / p99 in ms.
+
+| | Refused; dropped | Send lag p99 | Light | Direct | Bare round trip |
+|---|---|---|---|---|---|
+| Before | 5,956; 29,073 | 3,588 | 15 / ∞ | 7.8 / 4,178 | 6.0 / 43 |
+| After | 4; 16 | 4.3 | 13 / 99 | 7.1 / 49 | 5.5 / 47 |
+| After, without light clients | 0; 0 | 1.5 | | 3.8 / 15.6 | 2.8 / 26 |
+
+**Open.** The targets are missed: no refusal, 30 ms for light clients, and within 20% for direct ones. The p99 of one bare round trip is itself above 30 ms there, and rises with the light clients' packets, of which a load host's
+user-space tunnel sends 33,000 a second. A light order takes two round trips.
+
+A further run with the fix gave no merged report. One load host, which lost 2.6 vCPUs to other tenants, took 31.6 s for its logins instead of 3 to 4 s, and missed the start time. The cause is not known. Another, which lost 2.8,
+dropped 5,173 orders in a storm that ended after 7 s. Its moves were for unanswered orders and old blocks, which the fix does not damp.
+
 **Tests.** `HeartbeatTest.ALightClientKeepsItsConnectionIfEveryValidatorIsAsSlow`, `LateRepliesDoNotProlongTheCheckForALag`, `ConnectionMonitorTest.UnreadInputPostponesADeadlineForAtMostTheConnectTimeout`
 and `NetworkTest.ReportsInputUntilItIsRead`.
