@@ -79,3 +79,4 @@ The clients of a shard share a signature cache and a handshake queue. Separate h
 | Failovers in the whole run | 181,000-197,000 | 153,000-171,000 |
 
 The target of 5 s now holds after a halt, and not after the deaths. Each client still moves about four times in a run.
+[C77](../bugs/c77-accept-queue-overflows.md) has the cause and later figures, and [C78](../bugs/c78-a-slow-host-starts-a-storm.md) a storm without any fault.
