@@ -59,6 +59,7 @@ struct Summary {
   size_t finished_count = 0;  // saved during the period, whenever sent
   size_t refused_count = 0;
   size_t refused_cancel_count = 0;
+  size_t expired_count = 0;  // of those refused
   size_t dropped_count = 0;  // and not refused
   size_t dropped_preconfirmed_count = 0;
   Duration max_finality_delay{};
@@ -158,6 +159,7 @@ class Overload : public testing::Test {
         summary.saved_count += record.finality_delay.has_value();
         summary.refused_count += record.is_refused;
         summary.refused_cancel_count += record.is_refused && record.is_cancel;
+        summary.expired_count += record.is_refused_as_expired;
         summary.dropped_count += !record.is_refused && !record.finality_delay;
         summary.dropped_preconfirmed_count += is_preconfirmed && !record.finality_delay;
         summary.max_finality_delay = std::max(summary.max_finality_delay, record.finality_delay.value_or(0ms));
@@ -365,6 +367,24 @@ TEST_F(Overload, LiquidationCascadeIsAbsorbed) {
   offer_load(0.5, 1500ms);
   expect_every_order_saved_on_the_direct_path();
   EXPECT_GT(summarize().max_finality_delay, 300ms);
+}
+
+// Consensus goes on for more blocks than an order's default expiry while a block executes.
+// See journal/bugs/k43-slow-block-expires-orders.md.
+TEST_F(Overload, SlowBlocksExpireNoOrder) {
+  limited_stage = Stage::execution;
+  start();
+  for (const Host& host : cluster->hosts) cluster->fabric.edit_conditions(host.id).extra_delay = 10ms;
+  open_direct_paths();
+  offer_load(0.2, 500ms);
+  processor_time->execution_duration *= 80;
+  offer_load(0.2, 100ms);
+  processor_time->execution_duration /= 80;
+  offer_load(0.2, 2s);
+  resolve_orders();
+  EXPECT_GT(summarize().max_finality_delay, 600ms);
+  EXPECT_EQ(summarize().expired_count, 0);
+  EXPECT_EQ(summarize().dropped_count, 0);
 }
 
 TEST_F(Overload, SharesFollowCollateralAndTheDirectPathGainsNothing) {

@@ -49,3 +49,8 @@ so neither showed a gain. With the fixes of O1 and [F2](f2-abandoned-proposal-fa
 ## Cost
 
 While links have queues, a leader that sends heartbeats but no proposal costs up to 1 s more, and a client leaves a dead validator up to 200 ms later.
+
+## With remote verifiers
+
+Four validators with one verifier process each and the `standard` proof finalized 7,700 orders/s under overload, on six cores that compilers also used. At 60% of that, with requote bursts for 8 s, one run refused nothing.
+The other refused 667 of 36,960 orders in its last second, after three seconds with block gaps of up to 195 ms. The cores' other load was not measured, so the capacity may have fallen.

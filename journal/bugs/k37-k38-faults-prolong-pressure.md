@@ -23,7 +23,7 @@ The promised round of the next orders then failed. Their successors were in a bl
 | Build | Longest wait for finality | Seeds with refusals 2 s after the load | Seeds with dropped pre-confirmed orders |
 |---|---|---|---|
 | Before | 3.8-7.1 s | 6 of 7 | Not counted apart from unresolved orders, except on one seed, which had 204 |
-| **A leader promises what `lanes.max_direct_bytes_per_second` carries in 1 s** (kept, measured with the fixes of K38 and K43) | 2.5-4.1 s | 2 of 12 | 1 of 12 |
+| **A leader promises what `lanes.max_direct_bytes_per_second` carries in 1 s** (kept, measured with the fixes of K38 and [K43](k43-slow-block-expires-orders.md)) | 2.5-4.1 s | 2 of 12 | 1 of 12 |
 | In 0.5 s | 1.7-2.6 s | 0 of 3 | Not counted. That is less than the tests' microburst |
 | 1 s, and a client sends a backlog above 512 orders through its new ingress only | 1.2-2.4 s | 0 of 12 | 6 of 12: orders with two blocks to live were promised for rounds that then failed |
 

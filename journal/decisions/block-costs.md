@@ -111,4 +111,4 @@ Letting every rationed ingress choose itself last fixed that test and failed ano
 | 4 validators, a cascade at 150,000/s: refused of 1,200,000 | 82,994, 78,983, 49,376 | 27,007, 9,987, 1,125 |
 | Dropped | 0, 0, 0 | 1,975, 803, 26 |
 
-The drops are new, and were not traced. Our guess is that the window admits a longer backlog, so that orders expire where they used to be refused: finality's p99 was 0.6 s or more.
+The drops were new. [K43](../bugs/k43-slow-block-expires-orders.md) has their cause.

@@ -3,6 +3,9 @@ import type { ResultHeader } from "./schema/chain.js";
 import type { Expiry } from "./schema/trading.js";
 // The chain advances while a result comes and the order goes. An order's own blocks cover this much of that time.
 const coveredRoundTripMs = 200;
+// A status with the same height shows a gap between blocks of at most this. A longer one may be a block that is still
+// executing, while consensus goes on.
+const maxConfirmedGapMs = 200;
 
 export const defaultExpiryBlocks = 8;
 export const maxExpiryBlocks = 40;
@@ -108,8 +111,9 @@ export class ChainHead {
 
   computeExpiry(expiryBlocks: number, blockIntervalMs: number, nowMs: number, roundTripMs = 0): Expiry {
     const transitMs = Math.max(roundTripMs - coveredRoundTripMs, 0);
+    const startMs = Math.min(this.shownAtMs, this.verifiedAtMs + maxConfirmedGapMs);
     const unseenCount =
-      Math.floor((nowMs - this.shownAtMs + this.resultLagMs + transitMs) / blockIntervalMs) + unseenBlockMargin;
+      Math.floor((nowMs - startMs + this.resultLagMs + transitMs) / blockIntervalMs) + unseenBlockMargin;
     // A validator's age is only an upper bound, and an overstated one would extend the order's life.
     const ageMs = Math.min(this.getShownAgeMs(nowMs), Math.round(nowMs - this.previousShownAtMs));
     return {

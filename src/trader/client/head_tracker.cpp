@@ -8,6 +8,9 @@ namespace tuvalo::client {
 constexpr uint64_t result_lag_blocks = 2;
 // The chain advances while a result comes and the order goes. An order's own blocks cover this much of that time.
 constexpr Duration covered_round_trip = 200ms;
+// A status with the same height shows a gap between blocks of at most this. A longer one may be a block that is still
+// executing, while consensus goes on.
+constexpr Duration max_confirmed_gap = 200ms;
 // The height decides while blocks flow. The time decides after a halt, so that stale orders do not trade.
 constexpr Duration time_expiry_slack = 2s;
 constexpr Duration max_result_lag = 1400ms;
@@ -68,8 +71,9 @@ bool HeadTracker::is_advancing(Instant now, Duration timeout) const {
 protocol::Expiry HeadTracker::estimate_expiry(uint64_t expiry_blocks, Duration block_interval, Instant now,
                                               Duration round_trip) const {
   const Duration transit = std::max(round_trip - covered_round_trip, Duration::zero());
+  const Instant start_time = std::min(confirmed_at_, advanced_at_ + max_confirmed_gap);
   const auto unseen_blocks =
-      static_cast<uint64_t>((now - confirmed_at_ + result_lag_ + transit) / block_interval) + result_lag_blocks;
+      static_cast<uint64_t>((now - start_time + result_lag_ + transit) / block_interval) + result_lag_blocks;
   const Duration lifetime = block_interval * static_cast<int64_t>(expiry_blocks) + time_expiry_slack;
   // A validator's age is only an upper bound, and an overstated one would extend the order's life.
   const Duration age = std::min(get_shown_age(now), now - previous_confirmed_at_.value_or(finalized_at_));
