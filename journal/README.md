@@ -33,6 +33,7 @@ at the time of writing. `make format` generates this index.
 - [Catching up](decisions/catch-up.md)
 - [Client failover](decisions/client-failover.md)
 - [Checking the TypeScript SDK and the gateway under faults](decisions/client-fault-test.md)
+- [One order and a burst through each client, against release 0.5.0](decisions/client-latency.md)
 - [Remembering client order ids](decisions/client-order-ids.md)
 - [Processor time on the trader's side](decisions/client-processor-time.md)
 - [Health includes history](decisions/complete-history.md)
@@ -59,6 +60,7 @@ at the time of writing. `make format` generates this index.
 - [A table of multiples for each frequent key](decisions/frequent-keys.md)
 - [Freezing protocol versions 1 to 3](decisions/frozen-rules.md)
 - [Old rules leave the live code](decisions/frozen-versions.md)
+- [A funding payment in a test of real processes](decisions/funding-in-a-process-test.md)
 - [Fuzzing behind the decoders](decisions/fuzzing.md)
 - [The gateway's state and latency](decisions/gateway.md)
 - [What a bot concludes from the gateway's answers](decisions/gateway-answers.md)
@@ -106,6 +108,7 @@ at the time of writing. `make format` generates this index.
 - [Orders pegged to the oracle](decisions/pegged-orders.md)
 - [The predicted funding rate is not published](decisions/predicted-funding.md)
 - [When price sources agree](decisions/price-agreement.md)
+- [Promises through faults](decisions/promises-through-faults.md)
 - [Evidence of a broken promise](decisions/promise-evidence.md)
 - [Where a pre-confirmation's time went](decisions/promise-latency.md)
 - [Protective orders](decisions/protective-orders.md)
@@ -117,10 +120,14 @@ at the time of writing. `make format` generates this index.
 - [Resolving a broker's orders after an overload](decisions/recovery-at-scale.md)
 - [Refusing unknown input](decisions/refusing-unknown-input.md)
 - [The testers' scripts for the bugs of release 0.5.0, on protocol version 4](decisions/release-0.5.0-cases.md)
+- [The testers' scripts on release 0.6.0](decisions/release-0.6.0-cases.md)
+- [The promise check before release 0.6.0](decisions/release-0.6.0-check.md)
+- [A newcomer's check before release 0.6.0](decisions/release-0.6.0-newcomer.md)
 - [Signing again after a restart](decisions/restart-rule.md)
 - [Result store: history without memory](decisions/result-store.md)
 - [Safety file: telling a torn write from damage](decisions/safety-file.md)
 - [Making the tests find a fork](decisions/searching-for-forks.md)
+- [Unit and simulator tests get no randomness from the operating system](decisions/seeded-tests.md)
 - [Sharing verification without a feedback loop](decisions/shared-verification.md)
 - [Slim orders: who gets an order's witness](decisions/slim-orders.md)
 - [A block waited for the slowest of 21](decisions/slowest-validator.md)
@@ -150,6 +157,7 @@ at the time of writing. `make format` generates this index.
 - [The trading page never retries an order](decisions/unresolved-actions.md)
 - [Account updates for hours](decisions/update-retention.md)
 - [Checking the upgrade from release 0.4.0](decisions/upgrade-from-0.4.0.md)
+- [Checking the upgrade from release 0.5.0](decisions/upgrade-from-0.5.0.md)
 - [Changing the validator set without losing the quorum](decisions/validator-set-changes.md)
 - [Curve arithmetic on eight values at once](decisions/vector-curve-arithmetic.md)
 - [The last verdict of a block](decisions/verdict-latency.md)
@@ -261,7 +269,11 @@ at the time of writing. `make format` generates this index.
 - [C66: a large account's used ids included those of attached orders](bugs/c66-attached-ids-listed-as-used.md)
 - [C67: a large bulk cancel made every block list the remaining orders](bugs/c67-deferred-cancel-lists-every-block.md)
 - [C69: light clients kept moving after a halt had ended](bugs/c69-storm-after-a-halt.md)
+- [C70: `tuvalo order cancel-all` printed late, and listed `null` orders](bugs/c70-cancel-all-waits-for-a-heartbeat.md)
 - [C71: a false report of a lost quorum weakened the TypeScript SDK's check for a lag](bugs/c71-false-lost-quorum-suspends-lag-check.md)
+- [C72: a light client stayed with an ingress that voided some of its promises](bugs/c72-ingress-voids-some-promises.md)
+- [C77: the accept queue overflowed when the clients of dead validators moved](bugs/c77-accept-queue-overflows.md)
+- [C78: a slow host with thousands of light clients made them all move](bugs/c78-a-slow-host-starts-a-storm.md)
 - [D1: a debited withdrawal had no proof](bugs/d1-unprovable-withdrawal.md)
 - [D2: history left with the old validator set](bugs/d2-history-lost-with-the-old-set.md)
 - [D3: the backfill gave up while the only holder was down](bugs/d3-backfill-gave-up.md)
@@ -296,6 +308,7 @@ at the time of writing. `make format` generates this index.
 - [D32: after a power loss in a catch-up, a validator joined a shorter branch](bugs/d32-power-loss-in-catch-up-joins-fork.md)
 - [D33: a running node that had lost a file of history stayed healthy](bugs/d33-lost-history-file-stays-healthy.md)
 - [D34: A snapshot from before a result mismatch was stored after it](bugs/d34-snapshot-stored-after-mismatch.md)
+- [D35: the upgrade steps asked for a feeder check that cannot pass](bugs/d35-feeder-check-fails-before-the-upgrade.md)
 - [F1: the search for refusals flooded overloaded links](bugs/f1-refusal-search-floods-links.md)
 - [F2: one abandoned proposal failed two more rounds](bugs/f2-abandoned-proposal-fails-later-rounds.md)
 - [G1: A failed cancel cancelled the resent order](bugs/g1-failed-cancel-kills-retry.md)
@@ -357,6 +370,7 @@ at the time of writing. `make format` generates this index.
 - [G63: candles lacked prices, and a stream did not close the candle before a halt](bugs/g63-streamed-candles-are-partial.md)
 - [G64: a crossed, unsorted or rescaled book was served](bugs/g64-reference-book-unchecked.md)
 - [G65: an evicted order "did not exist"](bugs/g65-evicted-order-does-not-exist.md)
+- [G66: a candle or a 24-hour ticker that lacked prices was served as whole](bugs/g66-sampled-candles.md)
 - [G67: an attached order that had ended was said never to have existed](bugs/g67-ended-attachment-denied.md)
 - [K1: an order was dropped although its leader kept the promise](bugs/k1-stream-wait.md)
 - [K2: A long outage lost trades and invented prices](bugs/k2-outage-loses-trades.md)
@@ -394,7 +408,10 @@ at the time of writing. `make format` generates this index.
 - [K34: four times the capacity of execution stopped all admission](bugs/k34-execution-overload-refuses-cancels.md)
 - [K35: a validator whose lane no block took rationed its clients for good](bugs/k35-excluded-lane-refuses-orders.md)
 - [K36: one lane escaped the pressure on full links, and slowed every block](bugs/k36-one-lane-escapes-pressure.md)
-- [K37, K38: faults that prolong the pressure (open)](bugs/k37-k38-faults-prolong-pressure.md)
+- [K37, K38: faults that prolong the pressure (K37 is open)](bugs/k37-k38-faults-prolong-pressure.md)
+- [K40: a power loss of a third of stake stopped results for up to 240 ms](bugs/k40-gap-after-a-power-loss.md)
+- [K42: a stuck lane accused its honest clients](bugs/k42-stuck-lane-accuses-clients.md)
+- [K43: orders expired while one block executed](bugs/k43-slow-block-expires-orders.md)
 - [L1: byte rates near zero were accepted](bugs/l1-byte-rates-starve-the-node.md)
 - [L2: `tuvalo check` refused histories of release 0.1.0](bugs/l2-first-history-format.md)
 - [L3: a gateway order of release 0.3.0 executed twice](bugs/l3-counter-ids-execute-twice.md)
@@ -410,6 +427,7 @@ at the time of writing. `make format` generates this index.
 - [O9: expired orders waited for a reply that was lost](bugs/o9-search-awaits-a-lost-reply.md)
 - [O10: a change of stakes stopped verification, and the chain halted](bugs/o10-new-stakes-stop-verification.md)
 - [O12: clients stayed with a validator whose disk had stalled](bugs/o12-stalled-disk-keeps-clients.md)
+- [O23: the packages lack the contract, and their program finds no page](bugs/o23-package-lacks-the-contract.md)
 - [S1: a client with no account locked every trader out](bugs/s1-login-pool.md)
 - [S2: a revoked key stayed logged in](bugs/s2-revoked-login.md)
 - [S3: a stolen key got its own revocation refused](bugs/s3-revocation-quota.md)
@@ -429,6 +447,12 @@ at the time of writing. `make format` generates this index.
 - [T8: the audit could pass a wrong result](bugs/t8-audit-gaps.md)
 - [T9: tests that needed a fixed port to be free](bugs/t9-fixed-ports.md)
 - [T10: a poll failed on a node that did not listen yet](bugs/t10-poll-before-listen.md)
+- [T11: a test counted random samples as the account's buckets](bugs/t11-sampled-buckets-counted.md)
+- [T12: the session cache's concurrency test could see no hit](bugs/t12-session-cache-hits.md)
+- [T13: tests failed if a full hour passed during them](bugs/t13-funding-during-a-test.md)
+- [T14: a recovery test applied the restart rule of a moving chain to a halted one](bugs/t14-vote-in-a-halt.md)
+- [T15: the test of A5 sampled a state that lasts one second](bugs/t15-transient-voting-status.md)
+- [T16: the slashing test raced with the end of the epoch](bugs/t16-offender-signed-the-absence.md)
 - [V1: no drop proofs after a consensus key rotation](bugs/v1-drop-proofs-after-key-rotation.md)
 - [V2: late votes locked governance](bugs/v2-late-votes-lock-governance.md)
 - [V3: a market vote undid a passed change](bugs/v3-market-vote-reverts-change.md)
@@ -576,7 +600,7 @@ at the time of writing. `make format` generates this index.
 - [X60: funding counted a bid whose owner had margin only between blocks](bugs/x60-funding-counts-bid-without-margin.md)
 - [X61: a busy account with little collateral lost the ids of its slower counter](bugs/x61-busy-small-account-loses-counter-ids.md)
 - [X62: other accounts' ids could cost a lagging counter its ids](bugs/x62-full-queue-exhausts-id-search.md)
-- [X63: many interleaved counters that skip ids lose a few (open)](bugs/x63-many-skipping-counters-lose-ids.md)
+- [X63: many interleaved counters that skip ids lost a few](bugs/x63-many-skipping-counters-lose-ids.md)
 - [X64: one paused market's kept profit made another's wrong mark final](bugs/x64-kept-profit-stops-a-correction.md)
 - [X65: profit at a wrong mark that no pause keeps pays for another market's loss (open)](bugs/x65-unpaused-wrong-mark-pays-other-loss.md)
 - [X66: an account below its kept profit closed at the top of a spike](bugs/x66-account-below-kept-profit-closes-at-spike.md)
