@@ -71,3 +71,13 @@ validator that echoes each reader's time does the same, so ignoring such peers w
 A chain clock now discards a third of stake at each end and moves to the midpoint of the rest, which halves the honest spread with each exchange
 of readings. It moves at a distance of 200 ms instead of 500, because a faulty validator can hold a spread of four times that distance, and
 votes tolerate 1 s. In the `ChainClocks` tests, a split of 60 s was still 59.95 s after a second, and is now within that tolerance.
+
+## Details as of release 0.6.0
+
+| Event | Block time |
+|---|---|
+| Wall clocks of less than half of the running stake are wrong | Is unaffected. Those validators still vote and lead, and report themselves unhealthy |
+| All validators restart, and those that are still missing could outvote the wall clocks of the first quorum | Waits up to 30 s for them, and then follows the running stake |
+| The median steps back | Runs 5% slow until it meets the median: 20 minutes for a step of 60 s |
+| The median steps forward | Runs 5% fast. If it is still over 1 s behind after 30 s, it steps forward, which has the effect of a halt of that length. A step of over an hour waits 30 s per hour: 12 minutes for a day, 3 days for a year |
+| The whole cluster starts | Starts at the median plus what remains of its lead, so the outage counts. It is never before the last block's time |

@@ -32,3 +32,12 @@ Reading the two SDKs side by side showed one more gap: the TypeScript SDK never 
 - 107 reports of changed terms were the driver's fault. It sent market orders without `timeInForce`, for which the gateway says `GTC`.
 - I expected a wrong -2013 after a power loss, for a lost order that is still in flight. It needs a restart within the order's expiry time of about
   2.5 s, which no reboot achieves. The test waits 3 s. A data directory that is rolled back and started faster than that is not covered.
+
+## Details as of release 0.6.0
+
+The traders send limit, market and stop orders, cancels, modifies, cancel-alls, dead-man switches and withdrawals. The gateway's use HTTP
+and the WebSocket API, with `ACK` and `RESULT`. It has no withdrawals, so an SDK sends those. An order with an unknown outcome is
+queried, or sent again with the same client order id.
+
+A cycle has these faults in overlapping pairs: a kill of one validator and of all four, a pause of one and of two, an empty disk, a
+kill of the gateway, a power loss that takes the last 300 ms of its journal, and a restart of the SDK trader with `resumeAfter`.

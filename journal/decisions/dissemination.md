@@ -57,3 +57,21 @@ to 17.6 ms). The default interval is 0.19 ms per validator, which holds a leader
 ## Not done
 
 - Erasure coding does not help: every validator must receive every byte, and sending is already even.
+
+## Details as of release 0.6.0
+
+Packets cost more than bytes, so a quiet lane sends two or three batches per block: one after 24 ms, one at the leader's cutoff, and one more if the proposal
+is late. From 96 orders on a batch leaves sooner, at intervals that get shorter toward the cutoff. An upcoming leader spreads its copies over `deferral_interval_ms`, so that no promise waits behind them.
+If a lane is busier than the mean, and sending to
+every peer would exceed `lanes.max_direct_bytes_per_second`, quieter peers *relay* some of its batches. Peers with slow round trips are the last choice, and a relay that does not answer is replaced.
+
+- A lane's unfinalized batches always fit one block: at most 512 batches and 16 MiB of entries and records. Past that its ingress refuses orders.
+- Batches leave before they are synced. A restarted validator may therefore sign a rival to a batch that it forgot. This
+  is no offence: a block extends each lane from its parent's tip, and the validator signs its pending orders again on
+  whichever tip becomes final.
+- A leader proposes a batch only if it holds all its predecessors. If a lane's batches have recently reached it too late,
+  it proposes only those of that lane's batches that have a verdict.
+- A leader checks the signatures of its block's tips after it has proposed. A bad one can fail that round, so from then on
+  it checks that lane's signature first.
+- Each validator accepts at most three blocks' worth of unproposed batches per lane. It ignores old batches that a peer
+  replays, and batches in replies from peers that it did not ask.

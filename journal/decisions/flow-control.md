@@ -159,3 +159,42 @@ A limit on promises would end that, but would leave a microburst without pre-con
 - Blocks still stop for 0.5 to 0.8 s when the links first overload.
 - A leader sees no pressure from the links while less than a third of stake has a queue. It carries up to 16,000 orders for an account, and then 1,600 a second.
 - Any past deposit, however small, earns the floor.
+
+## Details as of release 0.6.0
+
+**Windows.** A lane has one window of its orders that no leader has acknowledged, and one of its orders that have not executed. A window limits
+nothing until the lane is *late*: its oldest order has waited too long beyond the path's own delay, which is at least 50 ms for execution. It then holds the orders that came before that and half of
+its tolerance, or its whole tolerance if that is more. The tolerance is a time at the highest rate that this lane or the mean lane has recently carried.
+
+| Window | Late while others pass | Late if nothing passes | Tolerance | Greatest size | Queue under pressure |
+|---|---|---|---|---|---|
+| Undelivered | 60 ms | 420 ms | 250 ms | 0.3 s of `lanes.max_direct_bytes_per_second` | 10 ms |
+| Unexecuted | 120 ms | 600 ms | 1 s | The bounds below | 100 ms |
+
+The path's round trip is that to a quorum. It falls at once, and rises by 20 ms a second while the lane has no pressure. A longer one that stays level for half a second is taken at once, under pressure too.
+
+A lane stays late until that wait has halved. One that stays late loses that room between two and four tolerances later. So a stall, a burst or a longer path causes no refusal, and a slight overload does.
+
+A lane with no queue on its link, of which 8 final blocks in a row took nothing, is not late: leaders carry its promised orders.
+
+**Pressure.** A lane that fills a window is under pressure, and so is one that is late within 1.3 s of reaching its limit. It then admits what the path completes, corrected toward the queue in the table. While its orders wait over 110 ms and two round trips for
+finality, or no block comes for 50 ms longer than that, it admits 30% of its recent rate, so that the links drain. Pressure ends 0.3 s after the limit was last reached.
+`tuvalo_flow_pressure` names the stage that holds the orders: `network`, `consensus`, `verification` or `execution`.
+
+An account below its fair share may overdraw a window by up to two tolerances. The further it is below, the later it is refused, and its cancels have the first claim on that share.
+
+**Bounds.** Nothing overdraws these. Orders above their share may fill 70% of each, such cancels 80%, other orders 90% and other cancels all. Of the first two, every lane keeps half of an equal part for accounts below their share.
+
+**Promises.** A leader applies the same quota, and under pressure the same fair share. A promise holds one of at most 65,536 credits
+until its order is in a lane. A leader has fewer if `lanes.max_direct_bytes_per_second` carries fewer entries in a second. Past the first quarter, an account may hold them in proportion to its collateral. Orders that the leader
+had to carry leave a debt that decays over 10 s. Under pressure, only a connection with an account above its share is told to use the
+light path, and its ingress asks one leader in place of two. If the stage is `network`, it asks none for that account's orders, which then execute without a pre-confirmation.
+
+**Second copies.** While a lane's batches wait in the network, its validator seals batches less often. It delays fetches, and sends no second copy of witnesses that are still queued.
+It fetches the missing batches of a final block, and the whole block only after 1 s. Once more than a third of stake reports such a wait, every validator does the same,
+and fetches no witnesses for a check until a final block needs it. A leader
+carries missing orders only once half of them have waited as long as carrying them would take, or two blocks have missed them. After a stall of its
+own process, it takes the links to be full for as long again.
+
+**Handshakes.** Overload makes clients move and prove drops, and both take TLS handshakes. A process computes started handshakes first, then the newest,
+and none whose peer has left, so its work goes to attempts that can still finish in time. A listener accepts up to 128 sockets in each turn of its loop, so attempts wait in that order and not in the kernel.

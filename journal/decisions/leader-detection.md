@@ -82,3 +82,30 @@ Watching eight all the time would about double the frequent heartbeats. Instead 
 | Two overdue within 30 ms, with a timer at the overdue time and the watch widened in the same tick | 74-120 ms |
 
 The rest is the 45 ms before the slot, 20 + 34 ms of detection, and six rounds of timeouts.
+
+## Details as of release 0.6.0
+
+| A peer is suspected when | Threshold |
+|---|---|
+| It is silent | At once if its connection closes. Otherwise 34-48 ms without any message for the current and the next two leaders, and 150 ms for others, plus a round trip. When the round of a leader that has just fallen silent ends, every validator sends a message, and the short timeout applies once to all |
+| It lags | More than 3 blocks behind, or its execution is more than 30 behind that of a third of stake |
+| It is distant | Its round trip exceeds twice the quorum's by 40 ms |
+| It is starved | Its mean round trip of the last second, which includes its stalls, exceeds that of two thirds of stake by half plus 6 ms. It stays so until the excess is half of that |
+| Its last turn failed | For about 2 turns, doubling up to 64 |
+
+A validator signs a timeout, and repeats it every 200 ms until the round ends, at the first of these:
+
+- A quorum suspects the leader, or the leader has said that it will not propose. One slow link therefore costs no vote.
+  A proposal that has already arrived first gets the recent time to certify plus 12 ms.
+- The proposal is 33-80 ms plus two round trips late, or has no QC after 150 ms plus three round trips and twice the recent
+  time to certify. Both double with each timed-out round, up to 8 times, and reset on the next QC. While more than a third of stake
+  reports that its batches queue, twice that wait is added, 1 s at most.
+- Another validator has timed out, and no quorum is left to vote. Validators that have timed out, are silent or are too far
+  behind do not count.
+
+Within their ranges, the two short timeouts stay a quarter above the longest such delay of the last 25 to 50 s, so they are
+short on quiet hosts and grow on noisy ones. Heartbeats and round-trip probes share the packets of votes. Only the current
+and the next three leaders send more, one every 8 ms.
+
+When two watched leaders have been quiet for 20 ms, the next six are watched too, and send such heartbeats for 60 ms. Six
+consecutive leaders that lose power together are therefore detected in little more than one timeout.

@@ -120,3 +120,18 @@ the one validator ran on the same host, and other work kept its 32 cores at a lo
 
 The shard took 18 µs of processor time per order at 600,000/s, which is 3.2 cores. My first measurement of the split showed no gain, because
 the extra clients logged in and were given no orders. A test now counts the trader's streams.
+
+## Details as of release 0.6.0
+
+| Part | Behavior |
+|---|---|
+| Makers | 50 traders send 88% of the actions, the busiest about 20%. They place post-only quotes, cancel and modify them, in batches of 2 to 20 |
+| Price updates | Every 500 ms. Makers requote together, so the next 50 ms run at two to three times the mean rate and the rest slower. A period in which the rate changes or a burst falls is even |
+| Small traders | Resting orders and their cancels. One order in twenty is a stop |
+| Takers | 0.9% of the actions, and 9% after the crash. Half are market orders and half immediate-or-cancel |
+| Fees | Makers pay 0.015% and takers 0.045% |
+| `cascade` | In the first 30% of the run, half of the traders buy at 8.4 to 11 times leverage, and one in eight of those adds a stop. That takes 2.1 actions per trader. At 40% every price falls by 10%, which liquidates about 20,000 of 40,000 accounts |
+
+One thread cannot seal the bursts of a trader above `--max-client-rate` in time. Such a trader gets several clients on one validator,
+each with its own stream and its own share of the order ids. With the default skew that begins above 160,000 orders/s. A `--burst` counts
+with a third of its rate. With `--trace` or `--connections`, no trader gets more than one client.

@@ -31,3 +31,20 @@ the result. Opening is about 0.7 µs of an order's 2.2 µs in execution. Its own
 **Speculative execution** was not built. At 150,000 orders/s the last verdict arrives 22 ms after finality, so executing
 before finality would also mean executing before the verdicts, and rolling back for one bad signature, which any trader can
 send. It could save at most the 24 ms of execution. It was later built without a rollback ([speculative-execution.md](speculative-execution.md)).
+
+## Details as of release 0.6.0
+
+A batch's digest picks one of a few hundred rankings of the validators, which follow from the stakes and give every
+validator about the same load. The shortest prefix with more than a third of stake are the batch's *checkers*, and broadcast their
+verdicts. Validators that are down, distant, not voting or overloaded move to the end. The substitute of a checker that goes down checks its open batches first. If no verdict is decided soon
+after the batch is proposed, the next validators *hedge*: as many as the missing reports' stake needs check it too, and fetch the
+witnesses if they lack them. In the end each checks for itself. Everything that depends on state (key, replay, expiry, margin) is
+checked by every validator.
+
+The next two leaders get every witness too, and propose only batches whose witnesses they hold or more than a third of stake reports.
+That holds while guards get them, no link queue is reported, and all lanes' batches take under half of `lanes.max_direct_bytes_per_second`: about 60,000 orders/s by default.
+
+Otherwise a leader gets extra witnesses only from the other upcoming leader. Any other ingress has sent a batch's witnesses by the time that the leader has
+the batch, so the leader proposes it on trust. If a proposed block stalls without a lane's witnesses, every validator distrusts that lane for a minute, and
+for twice as long each further time. Leaders then propose its batches only with the witnesses or with reports from more than a third of stake.
+The same holds for a lane whose validator is down.

@@ -85,3 +85,20 @@ kept a map of unsynced sectors; that is now a vector, and I did not time the cha
 
 On `d1f8ca5`, seeds 8300775, 8300809 and 8301135 fail, of 5,000 from 8,300,000 on. Each drops an order whose promise was kept, which the simulator has only recently begun to check.
 In the first two, the drop is reported one and two blocks before the promised block, so a later action has probably passed the order. In the third it follows that block.
+
+## Details as of release 0.6.0
+
+`sim/weakenings.cmake` writes copies of production sources with the mutations that sim/weakening.hpp lists. Each must be found:
+
+| Mutations | Of | Must cause |
+|---|---|---|
+| 7 | The safety rules | A fork in the `adversary` layer |
+| 9 | The leader | An honest validator's failure in the check of promises |
+| 2 | The rule for witnesses | A halt, when one validator withholds witnesses and every host loses power |
+
+`sim/checker_test.cpp` plants a skipped order whose promise was kept, an estimated age that is too low, and a promise that is broken after
+recovery from an old disk.
+
+`spec/restart_rule.pml` models four validators and a newcomer over up to five epochs, with any number of stops, restarts and lost disks.
+Nobody may sign while it has forgotten a signature, also with `BYZANTINE`, where one validator lies in its answers. If only one validator at a time has lost its disk or stays down, every running one must
+come to sign, with its stake, once the faults stop. The search must find a `halt` or `amnesia` for each mutation that the file lists.
