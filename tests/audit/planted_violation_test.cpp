@@ -13,6 +13,8 @@ namespace {
 using testing::Contains;
 using testing::ContainsRegex;
 
+constexpr size_t audited_node_count = 2;  // of four validators
+
 // A history, and what may be changed in the nodes' replies.
 struct Evidence {
   HeightRecords records;
@@ -57,7 +59,7 @@ class RecordedRun {
         *cluster_.start_load({"--profile", "cascade", "--rate", "500", "--duration", "10", "--cancel-all-rate", "3",
                               "--dead-man-rate", "3", "--deposit-rate", "3", "--withdrawal-rate", "5"}));
     records_ = HistoryFile(cluster_.get_path("history")).read_records(summary_frame_height);
-    for (size_t index = 0; index < 2; ++index)
+    for (size_t index = 0; index < 2 * audited_node_count; ++index)
       fetchers_.push_back(load::make_http_fetcher(cluster_.get_url(index), harness::default_timeout));
     // A result is stored a moment after it is readable.
     EXPECT_TRUE(harness::wait_until(harness::default_timeout,
@@ -82,7 +84,7 @@ class RecordedRun {
                                       devnet::read_registration_order(cluster_.get_devnet()).value()},
                          .catch_up_timeout = std::chrono::seconds(0),
                          .is_strict = true};
-    for (size_t index = 0; index < fetchers_.size(); ++index) {
+    for (size_t index = 0; index < audited_node_count; ++index) {
       options.nodes.push_back({fmt::format("node-{}", index), [&, index](const std::string& target) {
                                  return fetch_edited(evidence, index, target);
                                }});
@@ -96,6 +98,7 @@ class RecordedRun {
     if (index < evidence.down_node_count) throw NodeError("the connection was refused");
     if (index == 0 && target == "/v1/status" && evidence.status) return evidence.status;
     if (target.starts_with("/v1/raw/blocks") && !evidence.has_bodies) return std::nullopt;
+    if (target.starts_with("/v1/raw/witnesses")) return fetch_witnesses(index, target);
     auto body = fetchers_[index](target);
     if (body && target.starts_with("/v1/raw/blocks")) {
       auto blocks = decode_value<std::vector<FullBlock>>(*body);
@@ -112,6 +115,18 @@ class RecordedRun {
     results.erase(std::ranges::find_if(results, is_missing), results.end());
     std::ranges::for_each(results, evidence.edit_result);
     return encode_values(results);
+  }
+
+  // A validator holds only some witnesses, and the audit cannot check a block without all of them. So each audited node
+  // also serves those of one other validator.
+  std::string fetch_witnesses(size_t index, const std::string& target) const {
+    using WitnessLists = std::vector<std::vector<crypto::SealedWitness>>;
+    WitnessLists lists;
+    for (const size_t holder : {index, index + audited_node_count}) {
+      if (const auto body = fetchers_[holder](target))
+        std::ranges::move(decode_value<WitnessLists>(*body), std::back_inserter(lists));
+    }
+    return encode_values(lists);
   }
 
   std::filesystem::path write_history(const HeightRecords& records) const {
