@@ -25,6 +25,7 @@ struct Evidence {
   Height missing_height = 0;  // On the first node only.
   size_t down_node_count = 0;
   bool has_bodies = true;
+  Height last_body_height = UINT64_MAX;
   std::array<Height, 2> first_body_heights{};
   std::function<void(FullBlock&)> edit_bodies = [](FullBlock&) {};
 
@@ -55,6 +56,8 @@ struct Evidence {
 class RecordedRun {
  public:
   RecordedRun() : cluster_({"--observers", "0", "--traders", "300", "--epoch-blocks", "50"}) {
+    for (size_t index = 0; index < 2 * audited_node_count; ++index)
+      setup_height_ = std::max<Height>(setup_height_, cluster_.get_height(index));
     cluster_.finish_load(
         *cluster_.start_load({"--profile", "cascade", "--rate", "500", "--duration", "10", "--cancel-all-rate", "3",
                               "--dead-man-rate", "3", "--deposit-rate", "3", "--withdrawal-rate", "5"}));
@@ -68,6 +71,7 @@ class RecordedRun {
 
   Node get_node() const { return {"node-0", fetchers_[0]}; }
   const HeightRecords& get_records() const { return records_; }
+  Height get_setup_height() const { return setup_height_; }
 
   std::vector<std::string> run_audit(const std::function<void(Evidence&)>& plant) const {
     Findings findings;
@@ -102,8 +106,10 @@ class RecordedRun {
     auto body = fetchers_[index](target);
     if (body && target.starts_with("/v1/raw/blocks")) {
       auto blocks = decode_value<std::vector<FullBlock>>(*body);
-      std::erase_if(blocks,
-                    [&](const auto& full) { return full.block->height.value < evidence.first_body_heights.at(index); });
+      std::erase_if(blocks, [&](const auto& full) {
+        const Height height = full.block->height.value;
+        return height < evidence.first_body_heights.at(index) || height > evidence.last_body_height;
+      });
       std::ranges::for_each(blocks, evidence.edit_bodies);
       return encode_values(blocks);
     }
@@ -149,6 +155,7 @@ class RecordedRun {
   }
 
   harness::Cluster cluster_;
+  Height setup_height_ = 0;  // The registrations end here, and the load starts later.
   HeightRecords records_;
   ReadRecord read_;
   std::vector<FetchFunction> fetchers_;
@@ -240,7 +247,8 @@ void expect_determinism_violations(const RecordedRun& run) {
                    [](Evidence& evidence) { evidence.records.deposits.pop_back(); });
   for (const bool has_bodies : {true, false}) {
     expect_violation(run, "P2 violated.*expected event", [&](Evidence& evidence) {
-      evidence.has_bodies = has_bodies;
+      // Only bodies tell a registration that was sent twice from an order of another client.
+      if (!has_bodies) evidence.last_body_height = run.get_setup_height();
       ++evidence.get_fill(FillType::taker).price;
     });
   }
