@@ -98,7 +98,7 @@ JsonResult find_output(const Archive& archive, const net::HttpRequest& request) 
   return json::object{{"height", position.height.value}, {"index", position.index}};
 }
 
-JsonResult list_candles(const CandleIndex& index, const net::HttpRequest& request) {
+JsonResult list_candles(const Archive& archive, const net::HttpRequest& request) {
   // With api::max_candle_count, it bounds the stored candles that one request reads.
   constexpr uint64_t max_part_count = 60;
   const uint64_t market = TUVALO_TRY(api::get_integer_parameter(request, "market"));
@@ -113,7 +113,13 @@ JsonResult list_candles(const CandleIndex& index, const net::HttpRequest& reques
   if (query.market != market) return tl::unexpected(api::HttpError(400, "the parameter market is not a market's id"));
   if (query.count > api::max_candle_count)
     return tl::unexpected(api::HttpError(400, fmt::format("the parameter count is above {}", api::max_candle_count)));
+  const CandleIndex& index = archive.get_candle_index();
   const CandleProgress progress = TUVALO_TRY(index.read_progress());
+  // The block before `first_height` can have the same time.
+  const uint64_t first_time_ms =
+      progress.first_height <= Height(1)
+          ? 0
+          : TUVALO_TRY(archive.get_results().get_certificate(progress.first_height)).header.time_ms + 1;
   json::array candles;
   for (const api::Candle& candle : TUVALO_TRY(index.read_candles(query))) {
     candles.emplace_back(json::object{{"time_ms", candle.time_ms},
@@ -122,7 +128,9 @@ JsonResult list_candles(const CandleIndex& index, const net::HttpRequest& reques
                                       {"low_ticks", candle.low.value},
                                       {"close_ticks", candle.close.value}});
   }
-  json::object reply{{"first_height", progress.first_height.value}, {"indexed_time_ms", progress.last_time_ms}};
+  json::object reply{{"first_height", progress.first_height.value},
+                     {"first_time_ms", first_time_ms},
+                     {"indexed_time_ms", progress.last_time_ms}};
   reply["candles"] = std::move(candles);
   return reply;
 }
@@ -270,7 +278,7 @@ void add_explorer_routes(api::PublicApi& public_api, const PublicApiSources& sou
   add_route("output", {"address"},
             [&archive](const auto&, const auto& request) { return find_output(archive, request); });
   add_route("candles", {"market", "interval_ms", "from_ms", "to_ms", "count"},
-            [&archive](const auto&, const auto& request) { return list_candles(archive.get_candle_index(), request); });
+            [&archive](const auto&, const auto& request) { return list_candles(archive, request); });
   add_route("validators", {}, [&probe](const auto& data, const auto&) { return list_validator_states(data, probe); });
   const auto tracker = std::make_shared<MarketTracker>(sources.genesis, archive);
   add_route("markets", {}, [tracker](const auto& data, const auto&) { return tracker->list_markets(data); });
