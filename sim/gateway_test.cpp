@@ -113,28 +113,43 @@ TEST_P(GatewaySimulation, GivesNoWrongAnswerAfterGapsInTheUpdates) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, GatewaySimulation, testing::Range<uint64_t>(0, 6));
 
-class GatewayScenario : public GatewaySimulation {};
+class GatewayScenario : public GatewaySimulation {
+ protected:
+  // The order ends without a fill, and so adds one row.
+  void send_order() {
+    const protocol::MarketParameters& market = cluster->genesis.markets.front();
+    const net::HttpFields fields{{"symbol", market.name},
+                                 {"type", "LIMIT"},
+                                 {"side", "BUY"},
+                                 {"timeInForce", "IOC"},
+                                 {"price", exchange::format_price(oracle_price - 3, market)},
+                                 {"quantity", exchange::format_size(protocol::Size(1), market)}};
+    host->send_request("POST /fapi/v1/order", fields, [this](const GatewayResult& result) {
+      if (result) ++accepted_count;
+      if (!result && result.error().code == gateway::ErrorCode::overloaded) ++overloaded_count;
+    });
+    run_for(25ms);
+  }
+
+  size_t accepted_count = 0;
+  size_t overloaded_count = 0;
+};
+
+// As with 25,000 accounts, whose minimum shares exceed `shared_count`.
+TEST_P(GatewayScenario, RowsWithinTheMinimumShareAreNoOverload) {
+  row_limits.shared_count = 16;
+  row_limits.min_batch_count = row_limits.max_batch_count = 48;
+  start_gateway();
+  host->archive_delay = 100ms;
+  for (int count = 0; count < 120; ++count) send_order();
+  EXPECT_GT(host->get_store().get_archived_batch_count(), 0);
+  EXPECT_EQ(overloaded_count, 0);
+}
 
 TEST_P(GatewayScenario, RowsInMemoryStayBoundedWhileTheArchiveLags) {
   row_limits.shared_count = 64;
   start_gateway();
   host->archive_delay = 20s;
-  size_t accepted_count = 0;
-  size_t overloaded_count = 0;
-  const protocol::MarketParameters& market = cluster->genesis.markets.front();
-  const net::HttpFields fields{{"symbol", market.name},
-                               {"type", "LIMIT"},
-                               {"side", "BUY"},
-                               {"timeInForce", "IOC"},
-                               {"price", exchange::format_price(oracle_price - 3, market)},
-                               {"quantity", exchange::format_size(protocol::Size(1), market)}};
-  const auto send_order = [&] {
-    host->send_request("POST /fapi/v1/order", fields, [&](const GatewayResult& result) {
-      if (result) ++accepted_count;
-      if (!result && result.error().code == gateway::ErrorCode::overloaded) ++overloaded_count;
-    });
-    run_for(25ms);
-  };
   for (int count = 0; count < 400; ++count) send_order();
   // The orders of a second can be without an outcome when the refusals start.
   EXPECT_LE(host->get_store().get_orders().size(), row_limits.get_overload_count() + 40);

@@ -282,7 +282,7 @@ ApiResult<> AccountService::check_submission(const protocol::TradingAction& acti
                           max_unresolved_action_count);
   }
   if (is_archiving_ && !protocol::lowers_risk(action) &&
-      connection_->get_row_count() > environment_.platform.row_limits.get_overload_count()) {
+      connection_->get_row_count() > get_row_limits().get_overload_count()) {
     return make_api_error(ErrorCode::overloaded, "The gateway's disk lags, with {} rows in memory. Nothing was sent.",
                           connection_->get_row_count());
   }

@@ -201,6 +201,7 @@ class AccountService final : private AccountListener {
   Order* keep_loaded_order(std::optional<Order> order);
   ApiResult<ArchivedId> find_archived_id(protocol::ClientOrderId id);
   void find_unlisted_orders_in_archive();
+  RowLimits get_row_limits() const;
   void report_row_count(size_t row_count);
   void start_archival();
   void finish_archival(std::shared_ptr<RowArchive> archive, const RowBatch& batch);

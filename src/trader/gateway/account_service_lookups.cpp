@@ -118,6 +118,10 @@ void AccountService::find_unlisted_orders_in_archive() {
   if (found_ids) apply(ArchivedOrdersFound{*found_ids});
 }
 
+RowLimits AccountService::get_row_limits() const {
+  return environment_.platform.row_limits.divide_memory(connection_->get_account_count());
+}
+
 void AccountService::report_row_count(size_t row_count) {
   connection_->replace_row_count(std::exchange(reported_row_count_, row_count), row_count);
 }
@@ -126,7 +130,7 @@ void AccountService::report_row_count(size_t row_count) {
 void AccountService::start_archival() {
   if (connection_ == nullptr || is_closed_) return;
   report_row_count(store_.get_longest_list_size());
-  const RowLimits limits = environment_.platform.row_limits.divide_memory(connection_->get_account_count());
+  const RowLimits limits = get_row_limits();
   const Instant now = get_now();
   if (store_.get_longest_list_size() < limits.retained_count + limits.min_batch_count) return;
   if (is_archiving_ || has_failed_ || !is_ready_ || is_reloading() || now < next_archival_time_) return;

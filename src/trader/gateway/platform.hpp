@@ -24,11 +24,12 @@ struct RowLimits {
   // Past it, the archives lag too far behind, and the accounts that wait for theirs take no action that adds risk.
   size_t get_overload_count() const { return shared_count + shared_count / 4; }
 
-  // The limits of each of `account_count` accounts.
+  // The limits of each of `account_count` accounts. Their minimum shares can raise `shared_count`.
   RowLimits divide_memory(size_t account_count) const {
     constexpr size_t min_share = 64;
     const size_t share = std::max(shared_count / std::max<size_t>(account_count, 1), min_share);
     RowLimits divided = *this;
+    divided.shared_count = std::max(shared_count, share * account_count);
     divided.retained_count = std::min(retained_count, share / 4);
     divided.min_batch_count = std::min(min_batch_count, share - share / 4);
     return divided;
