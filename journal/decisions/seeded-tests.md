@@ -11,7 +11,25 @@
 | The linker's `--wrap` on both functions, in test programs only | Chosen. No production code changes |
 
 The streams restart before each test from its name and `TUVALO_TEST_SEED`, so a test draws the same values under g++ and clang.
-A fixed seed could hide a test that passes by luck, so the tests were also run on many other seeds.
 
 Equal streams would give concurrent runs of one test the same temporary directory, so `TemporaryDirectory` uses `mkdtemp`.
 `sim.seed_is_reproducible` relied on hash keys that differ between processes, and now sets two values of `TUVALO_TEST_SEED`.
+
+## Search for other tests that fail by chance
+
+Counters in the two wrappers showed that 1,196 of 1,554 counted unit tests draw randomness, most of them only the keys of hash tables and one blinding value. The validator's state machines were not counted.
+A fixed seed could hide a test that passes by luck, and it does nothing about threads and real processes, so these runs followed, on a machine with a load average of 60 to 200 on 32 cores.
+
+| Tests | Perturbation | Runs | Found |
+|---|---|---|---|
+| 144 short unit tests that draw more than once | 200 seeds | 28,840 | Nothing |
+| 176 short unit tests with threads or sockets | 100 seeds, 24 at a time on 4 cores | 17,600 | [T12](../bugs/t12-session-cache-hits.md) |
+| 35 longer ones | 10 seeds | 350 | Nothing |
+| `system.*` and `node.*` | Few cores, or the lowest priority | 346 | The second cause of [T17](../bugs/t17-planted-violation-without-witnesses.md) |
+| The same | A preloaded library delays each node's start by up to 600 ms, and pauses its processes or threads for up to 60-350 ms | About 1,600 | T14 to T18 |
+
+Load alone found little, because it slows every process alike. Pausing one process or thread changes the order of events, and found five tests.
+
+**Open.** In one of those runs, at the lowest priority, the page's test of a slow double click on Cancel cancelled a second order. 46 repetitions did not reproduce it.
+The guess is that a notice or the banner, which appear after a delay of seconds, moved the table from under the pointer, so that the page stopped holding its rows.
+The planted-violation test also fails if the chain makes under about 100 blocks during its 10 s of load, which happened once.

@@ -305,7 +305,8 @@ test("a direct trader probes the others before it leaves a silent validator", as
   assert.ok(leaderProbeCount > 0);
 });
 
-test("a direct trader moves past a validator that is silent too", async (context) => {
+/** Silences a new trader's validator and the next one. Returns who had answered its probe, and where it moved. */
+async function moveFromSilentValidators(context) {
   const addresses = (await devnet.readNodes()).validators.map((validator) => validator.client_address);
   const loggedInAddresses = new Set();
   const triedAddresses = [];
@@ -333,9 +334,24 @@ test("a direct trader moves past a validator that is silent too", async (context
   const { validator } = trader.getStatus();
   silentAddresses = [0, 1].map((offset) => addresses[(validator + offset) % addresses.length]);
   triedAddresses.length = 0;
+  let responsiveAddresses = [];
+  trader.once("validatorFailure", () => {
+    responsiveAddresses = [...trader.client.session.responsiveValidators].map((index) => addresses[index]);
+  });
   await waitUntil("the trader moves", () => {
     trader.submitOperation(cancelAll, expiryBlocks);
     return triedAddresses.length > 0;
   });
-  assert.ok(!silentAddresses.includes(triedAddresses[0]));
+  trader.close();
+  return { silentAddresses, responsiveAddresses, nextAddress: triedAddresses[0] };
+}
+
+test("a direct trader moves past a validator that is silent too", async (context) => {
+  // On a loaded machine, the others can miss the probe's timeout, or the probe can precede the silence.
+  const { silentAddresses, nextAddress } = await waitUntil("only live validators have answered the probe", async () => {
+    const move = await moveFromSilentValidators(context);
+    const isLive = (address) => !move.silentAddresses.includes(address);
+    return move.responsiveAddresses.length > 0 && move.responsiveAddresses.every(isLive) && move;
+  });
+  assert.ok(!silentAddresses.includes(nextAddress));
 });
