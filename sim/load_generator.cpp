@@ -71,6 +71,7 @@ void LoadGenerator::on_saved(const client::OrderRef& order, const client::Saved&
   if (is_registered_) {
     records_[order.tag].finality_delay = scheduler_.get_now() - records_[order.tag].send_time;
     records_[order.tag].saved_height = saved.header.height;
+    records_[order.tag].saved_position = saved.outcome.position;
   }
   is_registered_ |= saved.update.is_registered;
 }

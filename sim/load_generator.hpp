@@ -17,6 +17,7 @@ struct LoadRecord {
   bool is_dropped = false;
   protocol::Round sequenced_round{};
   protocol::Height saved_height{};
+  uint32_t saved_position = 0;
 };
 
 class LoadGenerator final : client::Listener {

@@ -39,5 +39,38 @@ TEST_F(PriorityTest, HoldsUnderLoadWhileOneLeaderLacksTheOrders) {
   }
 }
 
+// Short pauses queue a leader's tasks, so a batch of its own lane can arrive directly before it builds its block. See
+// journal/bugs/c82-newest-batch-executes-first.md.
+TEST_F(PriorityTest, ALeadersNewestBatchDoesNotPrecedeSequencedOrdersOfItsBlock) {
+  constexpr Duration tie_duration = 500us;
+  start({.epoch_blocks = 10'000});
+  std::deque<LoadGenerator> generators;
+  for (const Host& host : cluster->hosts) generators.emplace_back(*cluster, 40 + host.id, host.validator_index);
+  ASSERT_TRUE(wait_until([&] { return std::ranges::all_of(generators, &LoadGenerator::is_registered); }));
+  for (LoadGenerator& generator : generators) generator.set_rate(1'000);
+  for (int pause_index = 0; pause_index < 4'000; ++pause_index) {
+    for (Host& host : cluster->hosts) host.conditions.paused_until = cluster->scheduler.get_now() + 1ms;
+    run_for(2ms);
+  }
+  for (LoadGenerator& generator : generators) generator.set_rate(0);
+  ASSERT_TRUE(wait_until([&] { return std::ranges::none_of(generators, &LoadGenerator::get_unresolved_count); }));
+
+  std::vector<LoadRecord> records;
+  for (const LoadGenerator& generator : generators) std::ranges::copy(generator.get_records(), back_inserter(records));
+  size_t sequenced_count = 0;
+  size_t overtaken_count = 0;
+  // A cancel does not wait for its stream.
+  for (const LoadRecord& cancel : records) {
+    if (!cancel.is_cancel || !cluster->checker.find_block(protocol::Epoch(1), cancel.sequenced_round)) continue;
+    ++sequenced_count;
+    overtaken_count += std::ranges::any_of(records, [&](const LoadRecord& later) {
+      return later.send_time - cancel.send_time - tie_duration > cancel.sequencing_delay && later.finality_delay &&
+             std::tie(later.saved_height, later.saved_position) < std::tie(cancel.saved_height, cancel.saved_position);
+    });
+  }
+  EXPECT_GT(sequenced_count, records.size() / 5);
+  EXPECT_EQ(overtaken_count, 0) << "of " << sequenced_count;
+}
+
 }  // namespace
 }  // namespace tuvalo::sim

@@ -40,6 +40,8 @@ class LaneService {
     drain_.request();
     return lanes_;
   }
+  // Runs them at once. Handlers::on_batch has then seen every batch that get_lanes() holds.
+  void run_commands();
   const lanes::Lanes& get_lanes() const { return lanes_; }
   protocol::ValidatorIndex get_own_lane() const { return identity_.index; }
   // How much later than its leader an order may reach its ingress. Lanes seal a batch this long after the cutoff.
@@ -63,7 +65,6 @@ class LaneService {
   void evict_batches(protocol::Height executed_height);
   void load_batches(const lanes::LoadBatches& load);
   void expect_proposal(std::optional<Instant> due_time);
-  void run_commands();
   OwnBatch* find_own_batch(lanes::BatchToken token);
 
   ValidatorContext& context_;

@@ -270,6 +270,8 @@ void LeaderService::try_build_payload() {
     return pending_.reset();
   if (!collect_parent(*pending_)) return;
   const PendingPayload pending = *std::exchange(pending_, std::nullopt);
+  // The tracker ranks a batch that it has not seen as the oldest.
+  lanes_.run_commands();
   // This charges them to their payers. A miss found below is a lane's fault.
   carry_missing_orders(*cutoff_->time);
   for (const bool may_carry : {true, false}) {
