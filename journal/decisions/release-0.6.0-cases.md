@@ -34,7 +34,7 @@ These seven pass unchanged in a second run, or a third for D1.
 | S4 | As on 0.5.0, its verdict is vacuous, because every block has outputs | None | `PaddingTest.CountsDoNotShowWhenASwitchFiresFromVersion3` |
 
 In one attempt of an earlier copy of O11, while a cluster of 21 validators shared its cores, 2,733 of 10,000 orders were pre-confirmed, and neither final nor dropped when the load ended. That copy failed
-before its audit, so the cause is not known. Later runs did not show it.
+before its audit, so the cause is not known. Later runs did not show it, nor did 18 attempts with three such devnets on 2 cores.
 
 ## Passes that proved nothing
 

@@ -57,7 +57,7 @@ void add_workload_options(Command& command, load::Options& options) {
                      "The most orders that share a signature; 1 sends each order alone");
   command
       .add_option("--drain-timeout", "SECONDS", options.drain_timeout, parse_seconds,
-                  "How long to wait for the last outcomes")
+                  "How long to wait for the last outcomes, and then for missed updates")
       .default_text = std::to_string(options.drain_timeout / 1s);
   command.add_option("--report", options.report_path, "Write the JSON report to this file");
   command.add_option("--history", options.history_path,

@@ -165,6 +165,12 @@ class LoadRun {
     // is the only wait.
     const protocol::Height last_height = monitor_.get_height() + 2;
     poll_until([&] { return is_resolved() && monitor_.get_height() >= last_height && are_deposits_credited(); }, 1s);
+    // A client that has moved fetches the updates of its idle accounts after those that hold outcomes.
+    const auto is_delivered = [&] {
+      return std::ranges::all_of(clients_.get_senders(), &Sender::are_updates_delivered);
+    };
+    if (is_resolved() && !wait_until(is_delivered, options_.drain_timeout) && !options_.is_interrupted())
+      progress_ << "ending before every client has fetched the updates that it missed\n";
   }
 
   bool are_deposits_credited() const { return clients_.get_progress().deposit_count >= requested_deposit_count_; }

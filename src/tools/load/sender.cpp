@@ -29,6 +29,10 @@ size_t count_atomic_actions(std::span<const ScheduledAction> actions) {
 
 }  // namespace
 
+bool is_missing_updates(const client::Client& client, const protocol::AccountId& account) {
+  return !client.get_status().validator || client.is_fetching_updates(account);
+}
+
 Result<> Sender::add_client(client::ClientOptions options, const std::vector<const Trader*>& traders) {
   options.max_pending_order_count = context_.max_unresolved_count;
   options.signing_pool = context_.signs_on_pool ? &context_.pool : nullptr;
@@ -40,6 +44,7 @@ Result<> Sender::add_client(client::ClientOptions options, const std::vector<con
     for (const Trader* trader : traders) {
       tracker_.add_trader(trader->account, trader->index, trader->progress);
       TUVALO_ASSERT(client->add_account({.key = trader->key}).has_value());
+      accounts_.emplace_back(client.get(), trader->account);
     }
   });
   ++client_count_;
@@ -56,12 +61,22 @@ Result<protocol::MarketsSnapshot> Sender::read_markets() {
   return future.get();
 }
 
-bool Sender::are_direct_paths_ready() {
+bool Sender::check_on_loop(std::function<bool()> check) {
   const auto reply = std::make_shared<std::promise<bool>>();
   auto future = reply->get_future();
-  loop_.post(
-      [this, reply] { reply->set_value(std::ranges::all_of(direct_clients_, &client::Client::is_direct_path_ready)); });
+  loop_.post([reply, check = std::move(check)] { reply->set_value(check()); });
   return future.get();
+}
+
+bool Sender::are_direct_paths_ready() {
+  return check_on_loop([this] { return std::ranges::all_of(direct_clients_, &client::Client::is_direct_path_ready); });
+}
+
+bool Sender::are_updates_delivered() {
+  return check_on_loop([this] {
+    return std::ranges::none_of(accounts_,
+                                [](const auto& entry) { return is_missing_updates(*entry.first, entry.second); });
+  });
 }
 
 void Sender::set_start_time(Instant start_time) {

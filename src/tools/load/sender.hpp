@@ -37,6 +37,9 @@ struct SenderContext {
   bool sends_atomic_bundles = false;
 };
 
+// Whether `account` may have certified updates that `client` has to fetch before it can deliver them.
+bool is_missing_updates(const client::Client& client, const protocol::AccountId& account);
+
 // Call it from one thread other than its loop's. Destroy it after the runtime has stopped.
 class Sender {
  public:
@@ -50,6 +53,8 @@ class Sender {
   size_t get_client_count() const { return client_count_; }
   // Blocks until the loop has asked its clients.
   bool are_direct_paths_ready();
+  // Whether is_missing_updates() is false for every trader. Blocks until the loop has asked its clients.
+  bool are_updates_delivered();
   // Blocks until the first client has an answer.
   [[nodiscard]] Result<protocol::MarketsSnapshot> read_markets();
 
@@ -67,6 +72,8 @@ class Sender {
   Statistics finish() { return tracker_.finish(); }
 
  private:
+  // Blocks until the loop has run `check`.
+  bool check_on_loop(std::function<bool()> check);
   void send_due_orders();
   void send_order(const ScheduledAction& scheduled);
   void send_atomic_bundle(std::span<const ScheduledAction> actions);
@@ -81,6 +88,7 @@ class Sender {
   OrderTracker tracker_;
   std::vector<std::shared_ptr<client::Client>> clients_;
   std::vector<const client::Client*> direct_clients_;
+  std::vector<std::pair<const client::Client*, protocol::AccountId>> accounts_;
   Instant start_time_;
   std::deque<std::vector<ScheduledAction>> chunks_;  // While it is not empty, a call of send_due_orders() is pending.
   size_t next_index_ = 0;                            // In the first chunk.
