@@ -139,7 +139,7 @@ rankings, ties, fill numbers and refusals.
 | Part of P2 | How |
 |---|---|
 | Every outcome and event, in its order and its block; balances, positions, withdrawals, transfers, fee tiers, fill numbers and funding rates | The model executes each block from the actions and the public result alone, with the block's limits on work |
-| Ties between accounts | By the traders' order of registration, which is ascending unless `devnet fund` wrote a `registration-order` file into the devnet's directory |
+| Ties between accounts | By the traders' order of registration, which `devnet fund` writes to the file `registration-order` in its host's devnet directory ([A12](../bugs/a12-audit-assumes-registration-order.md)) |
 | Deposits | Each credit must match one that a client requested. Its height comes from the update |
 | The insurance fund | Without the model: it pays nobody, so no fee but a maker's is negative and nothing is written off |
 | Insolvent accounts | No account may stay due for deleveraging for 200 blocks |

@@ -85,7 +85,10 @@ class RecordedRun {
     AuditOptions options{.history_paths = {write_history(evidence.records)},
                          .reads = evidence.reads,
                          .accounts = {300, cluster_.get_devnet().header.initial_balance.value,
-                                      devnet::read_registration_order(cluster_.get_devnet()).value()},
+                                      devnet::read_registration_record(cluster_.get_devnet())
+                                          .value()
+                                          .value_or(devnet::RegistrationRecord())
+                                          .traders},
                          .catch_up_timeout = std::chrono::seconds(0),
                          .is_strict = true};
     for (size_t index = 0; index < audited_node_count; ++index) {

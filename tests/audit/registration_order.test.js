@@ -1,7 +1,7 @@
 // A final settlement pairs positions by order of registration, so the audit passes only with the devnet's true order.
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
-import { writeFile } from "node:fs/promises";
+import { readFile, rm, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { test } from "node:test";
 import { promisify } from "node:util";
@@ -47,8 +47,9 @@ test("the audit follows the devnet's order of registration", async (context) => 
   context.after(() => devnet.stop());
   const historyPath = join(devnet.scratchDirectory, "history");
   await recordSettlement(context, devnet, historyPath);
+  const orderPath = join(devnet.directory, "registration-order");
   const checkWithOrder = async (order) => {
-    if (order) await writeFile(join(devnet.directory, "registration-order"), order.join("\n"));
+    if (order) await writeFile(orderPath, order.join("\n"));
     const options = ["--strict", "--devnet", devnet.directory, "--history", historyPath];
     const { output, errors } = await runTuvaloToExit(["check", ...options]);
     return output + errors;
@@ -56,4 +57,40 @@ test("the audit follows the devnet's order of registration", async (context) => 
   assert.match(await checkWithOrder(), /check passed/);
   assert.match(await checkWithOrder(traderIndexes.toReversed()), /P2 violated: wrong result/);
   assert.match(await checkWithOrder(traderIndexes.with(0, 1)), /must list each of the 20 trader indexes once/);
+});
+
+test("the audit names a missing record of registrations, which a repeated funding keeps", async (context) => {
+  const devnet = await Devnet.start("--validators=1", "--observers=0", "--traders=20", "--proof-profile=none");
+  context.after(() => devnet.stop());
+  const orderPath = join(devnet.directory, "registration-order");
+  const readRecord = async () => {
+    const [order, retryCount] = (await readFile(orderPath, "utf8")).split("retries");
+    return { order: order.trim().split("\n").map(Number), retryCount: Number(retryCount) };
+  };
+  const firstRecord = await readRecord();
+  assert.deepEqual(
+    firstRecord.order.toSorted((left, right) => left - right),
+    traderIndexes,
+  );
+  await runTuvalo("devnet", "fund", "--dir", devnet.directory);
+  const secondRecord = await readRecord();
+  assert.deepEqual(secondRecord.order, firstRecord.order);
+  assert.ok(secondRecord.retryCount >= firstRecord.retryCount + traderIndexes.length);
+
+  // The first run's history is omitted, so the second run's results differ from the recomputed ones.
+  const historyPath = join(devnet.scratchDirectory, "history");
+  for (const seed of [1, 2]) {
+    const options = ["--duration=1", `--seed=${seed}`, "--drain-timeout=120", "--history", historyPath];
+    await runTuvalo("load", "--devnet", devnet.directory, ...options);
+  }
+  await rm(orderPath);
+  const { errors } = await runTuvaloToExit([
+    "check",
+    "--strict",
+    "--devnet",
+    devnet.directory,
+    "--history",
+    historyPath,
+  ]);
+  assert.match(errors, /P2 cannot be verified: .*registration-order from the host .* in none of the histories/);
 });

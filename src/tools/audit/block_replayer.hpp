@@ -14,6 +14,8 @@ struct InitialAccounts {
   int64_t balance = 0;
   std::vector<TraderIndex> registration_order{};           // Empty if it is ascending.
   std::function<AccountId(TraderIndex)> get_account_id{};  // Called only if a history holds a transfer.
+  uint64_t registration_retry_count = 0;  // The registrations that the devnet signed beyond one for each trader.
+  std::string missing_order_cause{};      // Not empty if `registration_order` is unknown, and assumed to be ascending.
 };
 
 // How a block differs from the recomputed one.

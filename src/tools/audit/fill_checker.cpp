@@ -1,6 +1,7 @@
 #include "audit/fill_checker.hpp"
 
 #include <algorithm>
+#include <ranges>
 
 #include "audit/insurance_checker.hpp"
 
@@ -36,10 +37,17 @@ FillChecker::FillChecker(const Genesis& genesis, const InitialAccounts& accounts
                          ModelFactory make_upgrade_model)
     : findings_(findings),
       replayer_(genesis, accounts, select_model(genesis, make_upgrade_model)),
-      coverages_(accounts.trader_count) {
+      coverages_(accounts.trader_count),
+      max_setup_slot_count_((accounts.trader_count + accounts.registration_retry_count) * registration_slot_count) {
+  if (!accounts.missing_order_cause.empty())
+    missing_inputs_.emplace(MissingInput::registration_order, accounts.missing_order_cause);
   if (!has_old_rules(genesis)) return;
   reference_replayer_.emplace(genesis, accounts, make_reference_model);
   last_reference_height_ = 0;
+}
+
+bool FillChecker::are_histories_complete() const {
+  return !missing_inputs_.contains(MissingInput::orders) && !missing_inputs_.contains(MissingInput::update);
 }
 
 FillChecker::Coverage& FillChecker::extend_coverage(TraderIndex trader, Height run_last_height) {
@@ -69,7 +77,7 @@ std::vector<const UpdateRecord*> FillChecker::collect_records(std::span<const He
 
 // A slow devnet gets some registrations through two validators. The copies are no other client's orders.
 uint64_t FillChecker::count_setup_copies(const BlockOrders& orders, const BlockArrivals& arrivals) {
-  if (update_count_ > 0 || orders.known_envelope_count > 0 || !missing_input_.empty()) return 0;
+  if (update_count_ > 0 || orders.known_envelope_count > 0 || !are_histories_complete()) return 0;
   uint64_t copy_count = 0;
   for (const auto* carried_orders : {&arrivals.presented, &arrivals.deferred}) {
     for (const CarriedOrder& order : *carried_orders)
@@ -80,17 +88,18 @@ uint64_t FillChecker::count_setup_copies(const BlockOrders& orders, const BlockA
 
 void FillChecker::find_missing_inputs(protocol::ProtocolVersion version, uint64_t unknown_envelope_count,
                                       std::span<const UpdateRecord* const> updates) {
-  if (!missing_input_.empty()) return;
   // Before any trading, the devnet registers each trader. Before bundles, that took one envelope.
   const uint64_t envelope_slot_count = version > protocol::last_frozen_version ? 1 : registration_slot_count;
   if (update_count_ == 0) setup_slot_count_ += std::exchange(unknown_envelope_count, 0) * envelope_slot_count;
-  if (unknown_envelope_count > 0 || setup_slot_count_ > coverages_.size() * registration_slot_count)
-    missing_input_ = fmt::format("block {} holds orders that are in none of the histories", height_);
+  if (unknown_envelope_count > 0 || setup_slot_count_ > max_setup_slot_count_) {
+    missing_inputs_.emplace(MissingInput::orders,
+                            fmt::format("block {} holds orders that are in none of the histories", height_));
+  }
   for (const UpdateRecord* record : updates) {
     const Height expected_height = coverages_[record->trader].update_height;
     if (expected_height == 0 || record->update.previous_height.value <= expected_height) continue;
-    missing_input_ = fmt::format("no history holds the update of trader {} at height {}", record->trader,
-                                 record->update.previous_height);
+    missing_inputs_.emplace(MissingInput::update, fmt::format("no history holds the update of trader {} at height {}",
+                                                              record->trader, record->update.previous_height));
   }
 }
 
@@ -133,7 +142,7 @@ void FillChecker::find_missing_updates() {
   for (const TraderIndex trader : replayer_.get_updated_traders()) {
     Coverage& coverage = coverages_[trader];
     coverage.update_height = height_;
-    if (coverage.received_height == height_ || height_ > coverage.covered_height || !missing_input_.empty()) continue;
+    if (coverage.received_height == height_ || height_ > coverage.covered_height || !are_histories_complete()) continue;
     findings_.add_violation(Promise::no_silence, "trader {} never got its update of height {}", trader, height_);
   }
 }
@@ -165,11 +174,13 @@ void FillChecker::check_block(const PublishedResult& result, const BlockOrders& 
     find_missing_inputs(result.block.version,
                         count_unknown_orders(result, orders) - count_setup_copies(orders, arrivals), updates);
     if (const Objection objection = recompute_block(result, orders.executed, updates)) {
-      if (missing_input_.empty())
+      if (missing_inputs_.empty())
         findings_.add_violation(Promise::determinism, "wrong result at height {}: {}", height_, *objection);
       stop_cause_ = fmt::format(
           "from height {} on, because {}", height_,
-          missing_input_.empty() ? "its result is wrong" : fmt::format("{} ({})", missing_input_, *objection));
+          missing_inputs_.empty()
+              ? "its result is wrong"
+              : fmt::format("{} ({})", fmt::join(std::views::values(missing_inputs_), ", and "), *objection));
     } else {
       find_missing_updates();
     }

@@ -1,6 +1,6 @@
 // P2: recomputes every account's update of each block from the recorded orders, and compares it with the one received.
 // The first difference ends the recomputation, because every later state depends on it. It is a violation only while
-// the histories hold every input of the exchange.
+// the audit has every input of the exchange.
 #pragma once
 
 #include <set>
@@ -30,6 +30,9 @@ class FillChecker {
     Height covered_height = 0;   // A history must hold its updates up to this height. Zero before it appears in one.
   };
 
+  enum class MissingInput : uint8_t { registration_order, orders, update };
+
+  bool are_histories_complete() const;
   Coverage& extend_coverage(TraderIndex trader, Height run_last_height);
   std::vector<const UpdateRecord*> collect_records(std::span<const HeightRecords> records);
   uint64_t count_setup_copies(const BlockOrders& orders, const BlockArrivals& arrivals);
@@ -51,9 +54,10 @@ class FillChecker {
   Height height_ = 0;
   std::vector<Coverage> coverages_;  // By trader.
   std::map<TraderIndex, Height> insolvent_since_;
+  uint64_t max_setup_slot_count_;
   uint64_t setup_slot_count_ = 0;
   std::set<Hash> setup_order_ids_;
-  std::string missing_input_;  // The first that the histories lack.
+  std::map<MissingInput, std::string> missing_inputs_;  // The first of each kind.
   std::string stop_cause_;
   uint64_t update_count_ = 0;
   uint64_t skipped_block_count_ = 0;

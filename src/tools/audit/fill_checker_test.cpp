@@ -259,6 +259,48 @@ TEST(AuditTest, CopyOfARegistrationIsNotAnotherClientsOrder) {
   }
 }
 
+// Checks a block with `registration_count` registrations, and then one with a deposit that no history requested.
+std::vector<std::string> check_unrequested_deposit(const InitialAccounts& accounts, uint32_t registration_count,
+                                                   bool is_update_missing = false) {
+  Findings findings;
+  FillChecker checker({}, accounts, findings);
+  PublishedResult result{};
+  result.block.height.value = 1;
+  result.certificate.header.order_count = 3 * registration_count;
+  checker.check_block(result, {}, {});
+
+  result.certificate.header.order_count = 0;
+  const auto check_deposit = [&](Height height, Height previous_height, std::vector<DepositRecord> requests) {
+    result.block.height.value = height;
+    AccountUpdate update{};
+    update.previous_height = protocol::Height(previous_height);
+    update.events = {DepositEvent{Money(5)}};
+    update.balance = Money(initial_balance + 5);
+    checker.check_block(result, {},
+                        std::array{HeightRecords{.updates = {{0, update}}, .deposits = std::move(requests)}});
+  };
+  check_deposit(2, 1, {{2, 0, 5}});
+  check_deposit(4, is_update_missing ? 3 : 2, {});
+  checker.finish(true);
+  return findings.get_messages();
+}
+
+TEST(AuditTest, RetriedRegistrationIsNotAnotherClientsOrder) {
+  const InitialAccounts accounts{.trader_count = 1, .balance = initial_balance, .registration_retry_count = 2};
+  EXPECT_THAT(check_unrequested_deposit(accounts, 3),
+              testing::Contains(testing::HasSubstr("wrong result at height 4")));
+  EXPECT_THAT(check_unrequested_deposit(accounts, 4),
+              testing::ElementsAre(testing::HasSubstr("block 1 holds orders that are in none of the histories")));
+}
+
+TEST(AuditTest, ReportsEachKindOfMissingInput) {
+  const InitialAccounts accounts{.trader_count = 1, .balance = initial_balance, .missing_order_cause = "no record"};
+  EXPECT_THAT(check_unrequested_deposit(accounts, 2, /*is_update_missing=*/true),
+              testing::ElementsAre(testing::HasSubstr(
+                  "because no record, and block 1 holds orders that are in none of the histories, and no history holds "
+                  "the update of trader 0 at height 3")));
+}
+
 TEST(AuditTest, PaymentByTheFundIsFound) {
   const auto check_event = [](const TradingEvent& event) {
     const UpdateRecord record{.update = {.events = {event}}};

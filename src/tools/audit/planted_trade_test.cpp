@@ -81,6 +81,23 @@ TEST_P(PlantedTrade, TiedLiquidationsOutOfOrder) {
   expect_violation_if_planted("for trader 0, expected event 1");
 }
 
+TEST_F(ScriptedChain, TiedLiquidationsCannotBeVerifiedWithoutTheOrderOfRegistration) {
+  checker_.emplace(
+      get_genesis(),
+      InitialAccounts{.trader_count = trader_count, .balance = initial_balance, .missing_order_cause = "no record"},
+      findings_);
+  for (const TraderIndex trader : {0, 1}) execute_trade(trader, trader + 2, 9'000);
+  apply_order(4, make_order(100, 9'200));
+  advance_block();
+  set_price(9'200);
+  end_block();
+  swap_first_traders();
+  check_block(*checker_);
+  checker_->finish(true);
+  EXPECT_THAT(findings_.get_messages(),
+              testing::ElementsAre(testing::HasSubstr("because no record (for trader 0, expected event 1")));
+}
+
 TEST_P(PlantedTrade, TransferToAnotherAccountThanTheSignedOne) {
   apply_order(0, protocol::Transfer{Money(5 * one_usd), make_account_id(is_planted() ? 2 : 1)});
   orders_.back().action = protocol::Transfer{Money(5 * one_usd), make_account_id(1)};

@@ -16,10 +16,10 @@ namespace tuvalo::devnet {
 namespace {
 
 constexpr Duration progress_timeout = 120s;
-constexpr std::string_view registration_order_name = "registration-order";
+constexpr std::string_view retry_count_key = "retries";
 
-// Registers traders in groups over one connection. A group shares an expiry and is resolved before the next is sent, so
-// one that the chain takes only in part loses a suffix, and the order of accounts stays that of the traders.
+// Registers traders in groups over one connection. A group shares an expiry and is resolved before the next is sent.
+// The chain may execute a group in any order.
 class Registrar final : public client::Listener {
  public:
   Registrar(net::Loop& loop, const std::vector<crypto::TraderKeys>& keys) : loop_(loop), keys_(keys) {}
@@ -47,13 +47,12 @@ class Registrar final : public client::Listener {
     return {};
   }
 
-  // Returns nothing if it is ascending, or if an earlier run registered a trader.
-  std::vector<uint32_t> list_reordered_traders() const {
-    std::vector<uint32_t> traders;
-    traders.reserve(registrations_.size());
-    for (const auto& [position, trader] : registrations_) traders.push_back(trader);
-    if (traders.size() < keys_.size() || std::ranges::is_sorted(traders)) traders.clear();
-    return traders;
+  // Call it once every trader is registered. It omits each trader whose registration this object did not see execute.
+  RegistrationRecord get_record() const {
+    RegistrationRecord record{.retry_count = signed_count_ - keys_.size()};
+    record.traders.reserve(registrations_.size());
+    for (const auto& [position, trader] : registrations_) record.traders.push_back(trader);
+    return record;
   }
 
  private:
@@ -88,6 +87,7 @@ class Registrar final : public client::Listener {
         note_problem(fmt::format("the SDK returned {}", get_name(submitted.error())));
         break;
       }
+      ++signed_count_;
       ++unresolved_count_;
     }
     if (unresolved_count_ == 0) return loop_.post_after(20ms, [this] { send_group(); });
@@ -129,6 +129,7 @@ class Registrar final : public client::Listener {
   size_t next_index_ = 0;
   size_t login_count_ = 0;
   size_t group_size_ = 4 * min_group_size;
+  size_t signed_count_ = 0;
   size_t unresolved_count_ = 0;
   bool has_group_failed_ = false;
 
@@ -139,8 +140,8 @@ class Registrar final : public client::Listener {
 };
 
 // Funds and registers the `count` accounts from `first_index`, and applies what `feeder` already holds.
-Result<> open_accounts(const Devnet& devnet, Feeder& feeder, uint32_t first_index, uint32_t count,
-                       std::ostream& progress) {
+Result<RegistrationRecord> open_accounts(const Devnet& devnet, Feeder& feeder, uint32_t first_index, uint32_t count,
+                                         std::ostream& progress) {
   net::SystemRuntime runtime;
   WorkerPool& pool =
       runtime.create_pool("signing", std::min<size_t>(net::get_available_core_count(), 8), net::Priority::normal);
@@ -162,10 +163,7 @@ Result<> open_accounts(const Devnet& devnet, Feeder& feeder, uint32_t first_inde
   runtime.stop();
   TUVALO_TRY(result);
   progress << fmt::format("funded and registered {} traders\n", keys.size());
-  const std::vector<uint32_t> traders = registrar.list_reordered_traders();
-  if (traders.empty()) return {};
-  return launch::replace_text_file(devnet.directory / registration_order_name,
-                                   fmt::format("{}\n", fmt::join(traders, "\n")));
+  return registrar.get_record();
 }
 
 }  // namespace
@@ -173,20 +171,38 @@ Result<> open_accounts(const Devnet& devnet, Feeder& feeder, uint32_t first_inde
 Result<> fund_traders(const Devnet& devnet, std::ostream& progress) {
   const std::unique_ptr<Feeder> feeder = TUVALO_TRY(Feeder::create(devnet));
   feeder->set_prices({});
-  return open_accounts(devnet, *feeder, 0, devnet.header.trader_count, progress);
+  const uint32_t count = devnet.header.trader_count;
+  RegistrationRecord record = TUVALO_TRY(open_accounts(devnet, *feeder, 0, count, progress));
+  if (record.traders.size() < count) {
+    std::optional<RegistrationRecord> earlier_record = TUVALO_TRY(read_registration_record(devnet));
+    if (!earlier_record) {
+      progress << fmt::format("{} traders were already registered, so {} is not written\n",
+                              count - record.traders.size(), get_registration_path(devnet).string());
+      return {};
+    }
+    record = {std::move(earlier_record->traders), earlier_record->retry_count + count + record.retry_count};
+  }
+  return launch::replace_text_file(
+      get_registration_path(devnet),
+      fmt::format("{}\n{} {}\n", fmt::join(record.traders, "\n"), retry_count_key, record.retry_count));
 }
 
-Result<std::vector<uint32_t>> read_registration_order(const Devnet& devnet) {
-  const Path path = devnet.directory / registration_order_name;
-  if (std::error_code error; !std::filesystem::exists(path, error)) return {};
+Path get_registration_path(const Devnet& devnet) { return devnet.directory / "registration-order"; }
+
+Result<std::optional<RegistrationRecord>> read_registration_record(const Devnet& devnet) {
+  const Path path = get_registration_path(devnet);
+  if (std::error_code error; !std::filesystem::exists(path, error)) return std::nullopt;
   std::ifstream input(path);
-  std::vector<uint32_t> traders(std::istream_iterator<uint32_t>(input), {});
-  const std::set<uint32_t> distinct_traders(traders.begin(), traders.end());
+  RegistrationRecord record{.traders = {std::istream_iterator<uint32_t>(input), {}}};
+  const std::set<uint32_t> distinct_traders(record.traders.begin(), record.traders.end());
   const uint32_t count = devnet.header.trader_count;
-  if (traders.size() != count || distinct_traders.size() != count ||
+  if (record.traders.size() != count || distinct_traders.size() != count ||
       distinct_traders.lower_bound(count) != distinct_traders.end())
     return make_error("{} must list each of the {} trader indexes once", path.string(), count);
-  return traders;
+  input.clear();
+  if (std::string key; input >> key && (key != retry_count_key || !(input >> record.retry_count)))
+    return make_error("{} may have only `{} COUNT` after the trader indexes", path.string(), retry_count_key);
+  return record;
 }
 
 Result<crypto::TraderKeys> fund_personal_account(const Devnet& devnet) {

@@ -73,7 +73,7 @@ Result<> report_findings(const audit::Findings& findings, size_t node_count, std
   const uint64_t skipped_count = findings.get_count("updates_not_recomputed");
   if (findings.get_count("blocks_not_recomputed") > 0) {
     return make_error(
-        "check inconclusive: a result differs from the recomputed one, which a missing history "
+        "check inconclusive: a result differs from the recomputed one, which a missing input "
         "could explain (see the note). {} of {} account updates were recomputed. Name the history of every run "
         "with --history",
         recomputed_count, recomputed_count + skipped_count);
@@ -100,7 +100,14 @@ Result<> run_check(const CheckOptions& options, std::ostream& output, std::ostre
                              .clock_tolerance_ms = options.clock_tolerance_ms,
                              .is_strict = options.is_strict,
                              .make_upgrade_model = make_upgrade_model};
-  inputs.accounts.registration_order = TUVALO_TRY(devnet::read_registration_order(devnet));
+  if (std::optional<devnet::RegistrationRecord> record = TUVALO_TRY(devnet::read_registration_record(devnet))) {
+    inputs.accounts.registration_order = std::move(record->traders);
+    inputs.accounts.registration_retry_count = record->retry_count;
+  } else {
+    inputs.accounts.missing_order_cause =
+        fmt::format("the order of registration is unknown: copy {} from the host that ran `devnet fund`",
+                    devnet::get_registration_path(devnet).string());
+  }
   inputs.accounts.get_account_id = [&](uint32_t trader) { return devnet.derive_trader_keys(trader).get_account_id(); };
   audit::Findings findings;
   try {
