@@ -183,6 +183,8 @@ at the time of writing. `make format` generates this index.
 - [A7: an archive inside a linked data directory was accepted](bugs/a7-archive-inside-linked-data-directory.md)
 - [A8: `history --from` refused the statement's own times](bugs/a8-range-refuses-milliseconds.md)
 - [A9: an unresponsive archive directory kept a validator from exiting](bugs/a9-unresponsive-directory-blocks-exit.md)
+- [A12: the audit assumed the order of registration on another host](bugs/a12-audit-assumes-registration-order.md)
+- [A13: retried registrations counted as another client's orders](bugs/a13-retried-registrations.md)
 - [B1: stolen keys could take a deposit that was not final](bugs/b1-redirected-deposit-paid-before-finality.md)
 - [B2: a reorganization of final blocks lost a deposit without an alarm](bugs/b2-replaced-final-deposit.md)
 - [B3: a thief or an occasional error could postpone a lock past the payment](bugs/b3-errors-postpone-the-lock.md)
@@ -274,6 +276,9 @@ at the time of writing. `make format` generates this index.
 - [C72: a light client stayed with an ingress that voided some of its promises](bugs/c72-ingress-voids-some-promises.md)
 - [C77: the accept queue overflowed when the clients of dead validators moved](bugs/c77-accept-queue-overflows.md)
 - [C78: a slow host with thousands of light clients made them all move](bugs/c78-a-slow-host-starts-a-storm.md)
+- [C82: a leader's newest batch executed first in its block](bugs/c82-newest-batch-executes-first.md)
+- [C83: the load generator ended while its clients fetched updates](bugs/c83-load-ends-before-recovery.md)
+- [C84: after a halt, orders were reported as sequenced too early](bugs/c84-open-round-moves-back.md)
 - [D1: a debited withdrawal had no proof](bugs/d1-unprovable-withdrawal.md)
 - [D2: history left with the old validator set](bugs/d2-history-lost-with-the-old-set.md)
 - [D3: the backfill gave up while the only holder was down](bugs/d3-backfill-gave-up.md)
@@ -372,6 +377,8 @@ at the time of writing. `make format` generates this index.
 - [G65: an evicted order "did not exist"](bugs/g65-evicted-order-does-not-exist.md)
 - [G66: a candle or a 24-hour ticker that lacked prices was served as whole](bugs/g66-sampled-candles.md)
 - [G67: an attached order that had ended was said never to have existed](bugs/g67-ended-attachment-denied.md)
+- [G70: a gateway served an observer's candles across a gap as complete](bugs/g70-observer-candles-across-a-gap.md)
+- [G71: with very many accounts, a healthy disk could count as lagging](bugs/g71-minimum-shares-count-as-overload.md)
 - [K1: an order was dropped although its leader kept the promise](bugs/k1-stream-wait.md)
 - [K2: A long outage lost trades and invented prices](bugs/k2-outage-loses-trades.md)
 - [K3: Orders stayed unknown in the gateway](bugs/k3-gateway-unknown-orders.md)
@@ -453,6 +460,8 @@ at the time of writing. `make format` generates this index.
 - [T14: a recovery test applied the restart rule of a moving chain to a halted one](bugs/t14-vote-in-a-halt.md)
 - [T15: the test of A5 sampled a state that lasts one second](bugs/t15-transient-voting-status.md)
 - [T16: the slashing test raced with the end of the epoch](bugs/t16-offender-signed-the-absence.md)
+- [T17: a planted violation lay in blocks that the audit could not check](bugs/t17-planted-violation-without-witnesses.md)
+- [T18: a validator had answered the probe before the test silenced it](bugs/t18-probe-before-the-silence.md)
 - [V1: no drop proofs after a consensus key rotation](bugs/v1-drop-proofs-after-key-rotation.md)
 - [V2: late votes locked governance](bugs/v2-late-votes-lock-governance.md)
 - [V3: a market vote undid a passed change](bugs/v3-market-vote-reverts-change.md)
