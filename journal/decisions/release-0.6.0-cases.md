@@ -1,6 +1,6 @@
 # The testers' scripts on release 0.6.0
 
-A tester (a model) ran the 18 scripts for the bugs of 0.5.0 and the 116 for those of 0.4.0, on two vCPUs of an overloaded machine. The first run had the program just after its version became 0.6.0, and repeats had later ones. None ran on the final commit.
+A tester (a model) ran the 18 scripts for the bugs of 0.5.0 and the 116 for those of 0.4.0, on two vCPUs of an overloaded machine. The first run had the program just after its version became 0.6.0, and repeats had later ones. All [ran again](#after-the-last-fixes) after the last fixes.
 In the first run 14 and 96 passed. **None of the other 24 shows a regression.**
 
 ## Starved in the first run
@@ -43,3 +43,9 @@ before its audit, so the cause is not known. Later runs did not show it, nor did
 | X6, X7 | `invalid_destination` | Pass, on `stale_oracle` and `insufficient_margin` |
 | X49 | The same destination | Passes: the pair has withdrawn or holds 19,886 of its 20,000 USD |
 | S7 | The refusal of one source | Passes with two |
+
+## After the last fixes
+
+A second tester (a model) ran all 134 at commit bfcffe09, on eight shared vCPUs, with the adapted copies. **131 pass, and none shows a regression.**
+The other three are the ones above with no adapted copy: K1 and K27 fail in their set-up, and S4 gives its vacuous verdict of a bug.
+Of the 18 unchanged scripts for 0.5.0, 15 pass, and V45, V47 and O11 fail in their set-up as before.

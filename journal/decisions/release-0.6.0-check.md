@@ -4,7 +4,7 @@ No earlier check had 21 validators under heavy load together with bundles, both 
 tester (a model), who wrote none of the product, listed the promises of the brief and of [promises.md](../../docs/promises.md), recorded what
 clients sent and got back under faults, and checked the record with a checker of its own. The harness is outside the repository.
 
-**No run broke a promise that was checked.** The runs with 21 validators were overloaded, so they say nothing about speed.
+**No run broke a promise that was checked.** Runs 4 and 5 shared an overloaded machine. [Runs 7 to 9](#the-runs-after-the-last-fixes) had nearly all of it, and 9.5 million orders.
 
 ## The set-up
 
@@ -78,6 +78,25 @@ Runs 4 and 5 had 10,000 traders on 64 direct clients, and 120 markets. Without a
 The load generator was up to 4.9 s late.
 
 In those two runs the longest gap of block time at a fault of a minority was from 115 ms to 1.7 s. In run 6, which was not overloaded, it was 56 to 135 ms.
+
+## The runs after the last fixes
+
+A second tester (a model) ran the unchanged harness on all 32 vCPUs, with 21 validators, 120 markets, and 10,000 traders on 50 direct and 350 light C++ clients.
+In each run all 49 checks held, all 71 planted violations were detected, no order of the load was unresolved, and `tuvalo check --strict` passed on 23 of 23 nodes.
+
+| Run | Commit | Seed | Load | Sent | Finalized | Refused | Dropped | Updates recomputed | Violations |
+|---|---|---|---|---|---|---|---|---|---|
+| 7 | bfcffe09 | 1 | 30,000/s for 90 s | 2,700,000 | 2,425,811 | 264,224 | 9,965 | 367,255 | 0 |
+| 8 | bfcffe09 | 2 | Cascade with 4,876 liquidations, 30,000 to 50,000/s in 12 s, then 40,000/s for 73 s | 3,400,000 | 2,836,638 | 549,571 | 13,791 | 560,452 | 0 |
+| 9 | f545e144 | 3 | 50,000 to 70,000/s in 12 s, then 50,000/s for 54 s | 3,420,000 | 2,789,592 | 618,197 | 12,211 | 411,979 | 0 |
+
+- Runs 7 and 8 had every kind of fault. The disk limited the length of run 9, which had all three halts, a killed minority, one cut off from its peers, empty and old disks, and killed bridges and a killed gateway.
+- Before the first fault, each run finalized its whole rate, to the nearest thousand a second. The highest was 70,000/s for 4 s, so **the machine's limit was not reached**.
+- The longest gap of block time at a fault of a minority was from 60 to 493 ms. The load generator was up to 0.5 s late.
+- In samples 10 s apart during the load, a simulator at idle priority took 1 to 10 vCPUs in runs 7 and 8, and other programs at most 0.3. In run 9 others took at most 1.1.
+
+The TypeScript SDK reported 234, 13 and 5 actions as dropped after a pre-confirmation. Each had the promise of a round with no final block, at the start of a fault, and such a promise is [void](../../docs/promises.md).
+In run 7, 207 of them were promised in two rounds, for 0.9 s each, just after a minority was cut off from its peers or in one direction.
 
 ## Alarms that were the tester's errors
 

@@ -23,3 +23,6 @@ One step was wrong: [D35](../bugs/d35-feeder-check-fails-before-the-upgrade.md).
 `tuvalo check` was not run, because the old load was killed with the nodes and no history holds the other clients' orders. So the load's own orders are covered only by the unchanged roots.
 
 A second run, with SIGTERM and a later commit, passed the same checks.
+
+A third run, with SIGKILL at commit bfcffe09, also passed: version 4 after 0.8 s, 272 unchanged blocks, 85 fills for 85 TypeScript orders, and one fill for each of the gateway's 41 names.
+At that commit the programs of the tarball and the Debian package each ran a devnet with the page, a fill and a paid withdrawal, and the example maker traded with the npm package.
