@@ -419,6 +419,7 @@ at the time of writing. `make format` generates this index.
 - [K40: a power loss of a third of stake stopped results for up to 240 ms](bugs/k40-gap-after-a-power-loss.md)
 - [K42: a stuck lane accused its honest clients](bugs/k42-stuck-lane-accuses-clients.md)
 - [K43: orders expired while one block executed](bugs/k43-slow-block-expires-orders.md)
+- [K44: pre-confirmed orders had no outcome when a load ended (open, not reproduced)](bugs/k44-orders-without-an-outcome-once.md)
 - [L1: byte rates near zero were accepted](bugs/l1-byte-rates-starve-the-node.md)
 - [L2: `tuvalo check` refused histories of release 0.1.0](bugs/l2-first-history-format.md)
 - [L3: a gateway order of release 0.3.0 executed twice](bugs/l3-counter-ids-execute-twice.md)
@@ -546,6 +547,7 @@ at the time of writing. `make format` generates this index.
 - [W30: An order had wrong fill totals after skipped updates](bugs/w30-fills-after-skipped-updates.md)
 - [W31: A damaged record locked the trader out, and a failed write had no explanation](bugs/w31-damaged-record.md)
 - [W32: Saving a trade-only key overwrote the saved phrase](bugs/w32-trade-key-replaces-saved-secret.md)
+- [W35: a double click on the trading page cancelled a second order (open, not reproduced)](bugs/w35-double-click-cancels-twice.md)
 - [X1: a price gap in two markets killed every validator](bugs/x1-overdrawn-budget.md)
 - [X2: the insurance fund went negative, and no later snapshot loaded](bugs/x2-negative-fund.md)
 - [X2: snapshots that could not be loaded replaced those that could](bugs/x2-unloadable-snapshots.md)

@@ -17,7 +17,7 @@ Four runs on one machine, each with 40,000 traders and a cascade:
 | 4 validators, paused in turn for 2.5 s | Passed | Passed |
 | 7 validators on 3 cores, paused in turn for 2.5 s | Passed | Passed |
 
-The two runs on separate hosts were not audited again with the file, so this cause is inferred for them.
+The two runs on separate hosts were not audited again with the file, so this cause is inferred for them. Both ran `fund` on one host and `check` on another. A third run with the same load and faults ran both on one host, and passed.
 
 **Fix.** `fund` writes the file for an ascending order too, so an absent file means that the order is unknown. The audit still tries the ascending order, and still fails on a difference.
 It then names the file, and no longer calls the result wrong. The manual says which host has the file.

@@ -9,3 +9,6 @@ it signed before. Usually the kills come before any such block, about 150 ms aft
 
 **Fix.** In this test alone, a validator that votes must know a final block above the chain's height at its start, which is the documented rule. That is a weaker
 condition than the old one, which the product never promised in a halt. It still must not serve below the old height. Every other recovery test keeps the assertion on the executed height.
+
+**A second reader (a model)** agreed that the test was wrong, and found the successor weaker than the documented rule: the head includes heights that peers report, so this assertion does not prove
+that the validator saw a final block. `spec/restart_rule.pml` and `consensus/recovery_test.cpp` hold the rule for a halt.

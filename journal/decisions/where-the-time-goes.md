@@ -301,3 +301,36 @@ No earlier set had verifier hosts, so the `standard` proof has never run at this
 2. Set 10: how do the finished release, release 0.5.0 and the probe compare in turn, in runs of 60 s? Does a run with a power loss on every validator pass `check --strict`?
 3. Between them, without verifier hosts: single kills cost 6.5 ms on one machine and up to 225 ms in set 9. What do the slow orders wait for? A traced build answers that for kills and pauses.
 4. In set 9 the 40,000 light clients fell into a reconnect storm, which needs starved hosts and real links. Do the changes against it end that storm?
+
+## The headline set-up: answers
+
+[performance.md](../../docs/performance.md) has the release's runs, from set 11. This lists every set. All have 21 validators, 6 load hosts and 150,000 orders/s, with the `standard` proof if they have verifier hosts.
+
+| Set, commit | Verifier hosts; processor family | Runs | First promise | Finality | Refused; dropped |
+|---|---|---|---|---|---|
+| 9, `5a8b66f9` | 42; 26 | 20 s | 3.9 / 13.4 | 97 / 202 | 0 |
+| | | A cascade, 20 s | 3.9 / 14.5 | 84 / 187 | 0 |
+| | | The probe | 2.3 / 8.8 | 50 / 151 | |
+| | | 21 kills; worst 2 s 84 | 4.2 / 30 | 111 / 221 | 0 |
+| | | 40,000 clients | 7.9 / ∞ | 127 / ∞ | 2,760; 35,572 |
+| | | A partition, and a power loss on every validator; `check --strict` passed | 5.3 / ∞ | 169 / ∞ | 711,310; 23,730 |
+| Traced, the same code | None | 21 kills; worst 2 s 68 | 3.9 / 28 | 84 / 242 | 0 |
+| | | 21 pauses; worst 2 s 59 | 3.8 / 22 | 79 / 187 | 0 |
+| Traced, with early [changes for faults](promises-through-faults.md) | None | 21 kills; worst 2 s 98 | 6.9 / 47 | 93 / 251 | 408; 0 |
+| [C78](../bugs/c78-a-slow-host-starts-a-storm.md)'s | None; 26 | That file has them | | | |
+| 10, `020bb504` | 63; 25 | Its reports were lost | | | |
+| 11, `bfcffe09` | 63; 26 | Three cascades of 60 s | 4.7-4.8 / 45, 57, 31 | 97-102 / 182-209 | 0 |
+| | | The probe after each | 2.8-2.9 / 19, 30, 20 | 44-47 / 86-106 | |
+| 12, `8313d4f2` | 63; 25 | The faults of set 11; `check --strict` passed | | | 818,640; 12,765 |
+
+**Set 9 met 15 ms, and set 11 did not.** Their ratios to the probe are 1.5 and 1.6 against 2.4, 1.9 and 1.5. Set 9 had two starved validators, which the chain routes around. Set 11 had starved load hosts, which it cannot:
+in its second run the two quietest had a p99 of 10.5 and 13, and three that lost 1.8 to 2.5 vCPUs had 36 to 62. The host of the busiest trader had 161 with 0.8 vCPUs stolen, which was not traced.
+The two builds never ran on the same hosts, so **these runs neither show a gain from the changes for faults nor exclude a loss.** Under kills the worst 2 s were 84 ms in set 9 and 358 in set 11, where they were 52 to 303 with no fault.
+
+**The last verdict is now the largest term of finality.** It comes 30 to 33 ms after a block is final, against 2 ms with the proof `none`. I expected the verifiers' queues, which were 60% busy in set 9. Half as many again, 37% busy,
+saved only 3 ms, though on other hosts. So the wait is probably for the slowest of a block's checkers and its replacement. That was not traced.
+
+**Mistakes.** Set 10 ran for 32 minutes and gave no figure. Two rounds exceeded one command's time limit, which left a chain running under the later runs, and the load hosts' uncompressed reports exceeded the limit of the copy.
+The audits of the fault runs of sets 10 and 11 failed, on a host that lacked the order of registration ([A12](../bugs/a12-audit-assumes-registration-order.md)). Set 11 ran its faults first, and its probes for 28 s. Set 12 repeated that run alone.
+
+20,000 new seeds of the simulator, from 21,000,000, passed on `020bb504`.

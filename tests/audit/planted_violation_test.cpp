@@ -82,15 +82,14 @@ class RecordedRun {
   void run_audit(const std::function<void(Evidence&)>& plant, Findings& findings) const {
     Evidence evidence{records_, {read_}};
     plant(evidence);
+    const devnet::RegistrationRecord registrations =
+        devnet::read_registration_record(cluster_.get_devnet()).value().value_or(devnet::RegistrationRecord());
     AuditOptions options{.history_paths = {write_history(evidence.records)},
                          .reads = evidence.reads,
-                         .accounts = {300, cluster_.get_devnet().header.initial_balance.value,
-                                      devnet::read_registration_record(cluster_.get_devnet())
-                                          .value()
-                                          .value_or(devnet::RegistrationRecord())
-                                          .traders},
+                         .accounts = {300, cluster_.get_devnet().header.initial_balance.value, registrations.traders},
                          .catch_up_timeout = std::chrono::seconds(0),
                          .is_strict = true};
+    options.accounts.registration_retry_count = registrations.retry_count;
     for (size_t index = 0; index < audited_node_count; ++index) {
       options.nodes.push_back({fmt::format("node-{}", index), [&, index](const std::string& target) {
                                  return fetch_edited(evidence, index, target);
