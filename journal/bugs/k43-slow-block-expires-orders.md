@@ -25,3 +25,9 @@ that an ingress had admitted had the expiry 379, at the finalized height 377 and
 **Test.** `Overload.SlowBlocksExpireNoOrder`. With one slow block, on three seeds, 630 to 1,115 of 12,180 orders were refused as `expired` before the fix, and 289 to 347 were dropped. Both are now 0 in the test.
 
 **Cost.** An order that is signed in a halt can have up to 40 blocks to live, not 10, so its drop is reported up to 1.5 s later. Its expiry time is unchanged, so it trades no later.
+
+## Still open on a saturated machine
+
+With the fix, three cascades of 1,200,000 orders on 4 validators dropped 18,526, 1,560 and 38,420, and release 0.5.0 in turn with them dropped none. None had been pre-confirmed. The cause was not traced.
+That 32-vCPU machine was slow for both builds, and refused 16-35%. On a quicker one, a build before the fix had refused 0.1-2.3% and dropped 26 to 1,975. It had carried 21 validators at 60,000 orders/s with a p99 of 11-20 ms,
+and finalized 213,000 to 240,000 of 400,000. The two builds did not run on the same machine, so these runs do not show what the fix gains.
