@@ -12,6 +12,6 @@ inline constexpr ProtocolVersion first_protocol_version = 1;
 // The library `frozen` replays and finishes blocks up to this version. Their epochs take no new orders, and end early.
 inline constexpr ProtocolVersion last_frozen_version = 3;
 // The highest version that this release executes.
-inline constexpr ProtocolVersion latest_protocol_version = 4;
+inline constexpr ProtocolVersion latest_protocol_version = 5;
 
 }  // namespace tuvalo::protocol

@@ -23,7 +23,7 @@ import { proofSize } from "../crypto/proof.js";
 import { EpochProof, Genesis, MerkleMultiProof, MerklePath, ResultCertificate } from "./chain.js";
 import { AccountUpdate, AccountView, Heartbeat, MarketParameters, MarketStatus } from "./trading.js";
 
-export const protocolVersion = 4;
+export const protocolVersion = 5;
 /** The oldest version whose wire formats this SDK speaks. */
 export const oldestWireVersion = 4;
 /** Of all the bundles of one `submit` or `promiseRequest`. */
