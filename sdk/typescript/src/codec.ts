@@ -7,14 +7,31 @@ export class CodecError extends Error {
   override name = "CodecError";
 }
 
+// Estimates of what a decoded value takes on the heap, in bytes.
+const objectSize = 32;
+const fieldSize = 24;
+const listElementSize = 16;
+const viewSize = 160;
+
+/** A short encoding can stand for a large value, so a bound on the input's size is none on memory. */
+const getMemoryLimit = (inputSize: number) => (192 << 20) + 4 * inputSize;
+
 class Reader {
   offset = 0;
   /** Inside `compact`. */
   isCompact = false;
   readonly view: DataView;
+  private remainingMemory: number;
 
   constructor(readonly bytes: Uint8Array) {
     this.view = new DataView(bytes.buffer, bytes.byteOffset, bytes.length);
+    this.remainingMemory = getMemoryLimit(bytes.length);
+  }
+
+  /** Accounts for `size` bytes before they are allocated. */
+  chargeMemory(size: number): void {
+    this.remainingMemory -= size;
+    if (this.remainingMemory < 0) throw new CodecError("the decoded value exceeds the memory limit");
   }
 
   /** Consumes `size` bytes and returns their offset. */
@@ -25,6 +42,7 @@ class Reader {
   }
 
   readBytes(size: number): Uint8Array {
+    this.chargeMemory(viewSize);
     return this.bytes.subarray(this.advance(size), this.offset);
   }
 }
@@ -87,7 +105,10 @@ export function encodeExactly<T>(codec: Codec<T>, value: NoInfer<T>): Uint8Array
   return writeValue(codec, value, true);
 }
 
-/** The result's byte arrays are views of `bytes`. With `isPadded`, zeros may follow the value. */
+/**
+ * The result's byte arrays are views of `bytes`. With `isPadded`, zeros may follow the value. It refuses a value that
+ * would take more than about 192 MiB plus four times the size of `bytes`.
+ */
 export function decode<T>(codec: Codec<T>, bytes: Uint8Array, isPadded = false): T {
   const reader = new Reader(new Uint8Array(bytes.buffer, bytes.byteOffset, bytes.length));
   const value = codec.read(reader);
@@ -287,9 +308,13 @@ export function option<T>(codec: Codec<T>): Codec<T | undefined> {
 export function list<T>(codec: Codec<T>): Codec<readonly T[]> {
   return {
     read(reader) {
-      // The array grows as elements arrive, so a false count allocates nothing.
+      let count = u32.read(reader);
+      if (count > reader.bytes.length - reader.offset)
+        throw new CodecError(`the input ends at byte ${reader.bytes.length}`);
+      // An array that has had one push has room for 17 elements.
+      reader.chargeMemory(objectSize + (count === 0 ? 0 : viewSize + count * listElementSize));
       const values: T[] = [];
-      for (let count = u32.read(reader); count > 0; --count) values.push(codec.read(reader));
+      for (; count > 0; --count) values.push(codec.read(reader));
       return values;
     },
     write(writer, values) {
@@ -306,8 +331,10 @@ export function struct<F extends Fields>(fields: F): Codec<Struct<F>> {
   const entries = Object.entries(fields);
   const names = new Set(Object.keys(fields));
   const alternativeNames = new Set(["kind", ...names]);
+  const size = objectSize + entries.length * fieldSize;
   return {
     read(reader, value = {}) {
+      reader.chargeMemory(size);
       for (const [name, codec] of entries) value[name] = codec.read(reader);
       return value as Struct<F>;
     },
@@ -353,6 +380,7 @@ export function hashed<T extends object>(tag: string, codec: Codec<T>): Codec<T 
     read(reader) {
       const start = reader.offset;
       const value = codec.read(reader);
+      reader.chargeMemory(2 * viewSize);
       return Object.assign(value, { hash: computeTaggedHash(tag, reader.bytes.subarray(start, reader.offset)) });
     },
     write: (writer, value) => codec.write(writer, value),

@@ -1,5 +1,5 @@
 // The one canonical binary encoding of hashed, signed, sent and stored values. Every value has exactly one encoding,
-// and decoding never allocates more than a constant multiple of its input.
+// and decode() refuses a value that needs more memory than get_decoding_memory_limit() before it allocates that.
 //
 //   integer            little-endian, fixed width         struct     its TUVALO_FIELDS in order
 //   bool               one byte, 0 or 1                   array      its elements
@@ -148,10 +148,18 @@ class Encoder {
   size_t pending_size_ = 0;
 };
 
+inline constexpr size_t no_memory_limit = SIZE_MAX;
+
+// For input that nothing has verified yet. A short encoding can stand for a large element, so a bound on the input's
+// size is none on memory. The constant part holds a million trading events.
+constexpr size_t get_decoding_memory_limit(size_t input_size) { return (size_t{192} << 20) + 4 * input_size; }
+
 // After the first failure every read yields zeros, so callers check is_valid() once at the end.
 class Decoder {
  public:
-  explicit Decoder(ByteView input) : input_(input) {}
+  // `memory_limit` bounds the bytes that the decoded containers allocate, beyond copies of the input.
+  explicit Decoder(ByteView input, size_t memory_limit = no_memory_limit)
+      : input_(input), remaining_memory_(memory_limit) {}
 
   bool is_valid() const { return failure_ == nullptr; }
   const char* get_failure() const { return failure_; }
@@ -164,6 +172,23 @@ class Decoder {
   void fail(const char* cause) {
     if (is_valid()) failure_ = cause;
     input_ = {};
+  }
+
+  // Accounts for `count` elements of `element_size` bytes before they are allocated. Returns `count`, or 0 on failure.
+  size_t charge_memory(size_t count, size_t element_size) {
+    if (count > remaining_memory_ / element_size) {
+      fail("the decoded value exceeds the memory limit");
+      return 0;
+    }
+    remaining_memory_ -= count * element_size;
+    return count;
+  }
+
+  // Returns `count` if the remaining input can hold that many elements, and otherwise fails and returns 0.
+  size_t check_count(size_t count, size_t min_element_size = 1) {
+    if (count <= input_.size() / min_element_size) return count;
+    fail("a count exceeds the input size");
+    return 0;
   }
 
   template <class... Ts>
@@ -179,6 +204,8 @@ class Decoder {
   }
 
  private:
+  static constexpr size_t node_overhead_bytes = 32;
+
   void read_bytes(void* output, size_t size) {
     if (size > input_.size()) {
       std::memset(output, 0, size);
@@ -225,6 +252,7 @@ class Decoder {
       value.reset();
       if (read<bool>()) value = read<typename T::value_type>();
     } else if constexpr (is_instance<T, std::shared_ptr>) {
+      charge_memory(1, sizeof(typename T::element_type) + node_overhead_bytes);
       auto pointee = std::make_shared<std::remove_const_t<typename T::element_type>>();
       read_value(*pointee);
       value = std::move(pointee);
@@ -247,12 +275,7 @@ class Decoder {
     }
   }
 
-  size_t read_count(size_t min_element_size) {
-    const size_t count = read<uint32_t>();
-    if (count <= input_.size() / min_element_size) return count;
-    fail("a count exceeds the input size");
-    return 0;
-  }
+  size_t read_count(size_t min_element_size) { return check_count(read<uint32_t>(), min_element_size); }
 
   template <class T>
   void read_sequence(T& value) {
@@ -262,14 +285,17 @@ class Decoder {
       value.resize(read_count(sizeof(Element)));
       read_bytes(value.data(), value.size() * sizeof(Element));
     } else {
-      for (size_t count = read_count(1); count > 0 && is_valid(); --count) value.push_back(read<Element>());
+      size_t count = charge_memory(read_count(1), sizeof(Element));
+      if constexpr (requires { value.reserve(count); }) value.reserve(count);
+      for (; count > 0 && is_valid(); --count) value.push_back(read<Element>());
     }
   }
 
   template <class T>
   void read_sorted(T& value) {
     value.clear();
-    for (size_t count = read_count(1); count > 0 && is_valid(); --count) {
+    constexpr size_t node_size = sizeof(typename T::value_type) + node_overhead_bytes;
+    for (size_t count = charge_memory(read_count(1), node_size); count > 0 && is_valid(); --count) {
       const size_t old_size = value.size();
       auto key = read<typename T::key_type>();
       typename T::iterator position;
@@ -283,6 +309,7 @@ class Decoder {
   }
 
   ByteView input_;
+  size_t remaining_memory_;
   const char* failure_ = nullptr;
   uint32_t format_version_ = UINT32_MAX;
 };
@@ -295,14 +322,28 @@ Bytes encode(const Ts&... values) {
   return bytes;
 }
 
-// Decodes all of `bytes`.
+namespace codec_detail {
+
 template <class T>
-[[nodiscard]] Result<T> decode(ByteView bytes) {
-  Decoder decoder(bytes);
+Result<T> decode_whole(Decoder decoder) {
   T value = decoder.read<T>();
   if (!decoder.get_remaining().empty()) decoder.fail("bytes follow the end of the value");
   if (!decoder.is_valid()) return make_error("malformed encoding: {}", decoder.get_failure());
   return value;
+}
+
+}  // namespace codec_detail
+
+// Decodes all of `bytes`, within get_decoding_memory_limit().
+template <class T>
+[[nodiscard]] Result<T> decode(ByteView bytes) {
+  return codec_detail::decode_whole<T>(Decoder(bytes, get_decoding_memory_limit(bytes.size())));
+}
+
+// Decodes all of `bytes` with no memory limit. They must be this program's own, or have a verified hash.
+template <class T>
+[[nodiscard]] Result<T> decode_trusted(ByteView bytes) {
+  return codec_detail::decode_whole<T>(Decoder(bytes));
 }
 
 }  // namespace tuvalo

@@ -71,6 +71,26 @@ TEST(Codec, RejectsEveryTruncationAndTrailingBytes) {
   EXPECT_FALSE(decode<Sample>(bytes));
 }
 
+TEST(Codec, RefusesAShortEncodingOfAHugeValue) {
+  using Element = std::optional<FixedBytes<4095>>;
+  const auto encode_absent = [](size_t count) { return encode(std::vector<std::optional<bool>>(count)); };
+  EXPECT_EQ(decode<std::vector<Element>>(encode_absent(100)).value().size(), 100U);
+  EXPECT_EQ(decode<std::vector<Element>>(encode_absent(100'000)).error().message,
+            "malformed encoding: the decoded value exceeds the memory limit");
+}
+
+TEST(Codec, ChargesEveryContainerToOneMemoryLimit) {
+  using Value = std::tuple<std::vector<std::vector<std::optional<uint8_t>>>, std::map<uint8_t, uint8_t>,
+                           std::shared_ptr<uint64_t>>;
+  const Bytes bytes = encode(Value{{{1, 2}, {3}}, {{4, 5}}, std::make_shared<uint64_t>(6)});
+  constexpr size_t needed_size = 2 * sizeof(Bytes) + 3 * sizeof(std::optional<uint8_t>) + (2 + 32) + (8 + 32);
+  for (const size_t memory_limit : {needed_size - 1, needed_size}) {
+    Decoder decoder(bytes, memory_limit);
+    decoder.read<Value>();
+    EXPECT_EQ(decoder.is_valid(), memory_limit == needed_size);
+  }
+}
+
 TEST(Codec, AcceptsOnlyCanonicalEncodings) {
   std::mt19937 random(1);
   for (int iteration = 0; iteration < 20000; ++iteration) {

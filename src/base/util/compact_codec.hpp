@@ -136,13 +136,12 @@ class CompactDecoder {
     }
   }
 
-  // The list grows as elements arrive, so a false count allocates little.
   template <class T>
   void read_sequence(T& value) {
-    constexpr size_t max_reserved_count = 256;
-    const size_t count = read_varint(UINT32_MAX);
+    const size_t count =
+        input_.charge_memory(input_.check_count(read_varint(UINT32_MAX)), sizeof(typename T::value_type));
     value.clear();
-    value.reserve(std::min({count, input_.get_remaining().size(), max_reserved_count}));
+    value.reserve(count);
     while (value.size() < count && input_.is_valid()) read_value(value.emplace_back());
   }
 

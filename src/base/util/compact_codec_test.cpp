@@ -40,6 +40,13 @@ TEST(CompactCodec, AListLargerThanTheBufferRoundTrips) {
   EXPECT_EQ(decode<decltype(list)>(encode(list)).value().value, list.value);
 }
 
+TEST(CompactCodec, RefusesAShortEncodingOfAHugeList) {
+  const Bytes bytes = encode(Compact<std::vector<uint8_t>>{Bytes(100'000)});
+  using List = std::vector<std::optional<std::variant<bool, FixedBytes<4096>>>>;
+  EXPECT_EQ(decode<Compact<List>>(bytes).error().message,
+            "malformed encoding: the decoded value exceeds the memory limit");
+}
+
 TEST(CompactCodec, EveryOtherEncodingIsRefused) {
   EXPECT_FALSE(decode<Compact<uint64_t>>(Bytes{0x80, 0}));
   EXPECT_FALSE(decode<Compact<uint64_t>>(Bytes{0x80}));

@@ -190,7 +190,7 @@ void measure_snapshot(benchmark::State& state) {
   while (state.KeepRunning()) {
     Bytes bytes;
     state.counters["encode_ms"] = 1e3 * measure_seconds([&] { bytes = encode(venue.exchange); });
-    state.counters["decode_ms"] = 1e3 * measure_seconds([&] { TUVALO_ASSERT(decode<Exchange>(bytes)); });
+    state.counters["decode_ms"] = 1e3 * measure_seconds([&] { TUVALO_ASSERT(decode_trusted<Exchange>(bytes)); });
     state.counters["mib"] = static_cast<double>(bytes.size()) / (1 << 20);
   }
 }

@@ -44,7 +44,7 @@ Bytes make_frame(FrameType type, ByteView payload);
 
 template <class T>
 [[nodiscard]] StorageResult<T> decode_stored(ByteView bytes, const Path& path) {
-  Result<T> value = decode<T>(bytes);
+  Result<T> value = decode_trusted<T>(bytes);
   if (!value) return make_storage_error(ErrorKind::damaged, "{} is damaged: {}", path.string(), value.error().message);
   return std::move(*value);
 }

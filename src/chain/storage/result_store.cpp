@@ -139,7 +139,7 @@ struct ResultStore::State {
   StorageResult<T> get_value(ResultPart part, uint64_t height) {
     HeightLog& log = get_log(part);
     const Bytes record = TUVALO_TRY(log.get_record(height));
-    if (Result<T> value = decode<T>(record)) return std::move(*value);
+    if (Result<T> value = decode_trusted<T>(record)) return std::move(*value);
     return log.forget_if_damaged(height, decode_stored<T>(record, log.get_path(height)));
   }
 

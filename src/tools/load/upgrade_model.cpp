@@ -25,7 +25,7 @@ class UpgradeModel final : public audit::ExchangeModel {
     } else {
       if (old_exchange != nullptr) {
         old_exchange->set_version(last_frozen_version);
-        exchange_ = decode<exchange::Exchange>(encode(*old_exchange)).value();
+        exchange_ = decode_trusted<exchange::Exchange>(encode(*old_exchange)).value();
       }
       std::get<exchange::Exchange>(exchange_).begin_block(block.height.value, block.time_ms);
     }

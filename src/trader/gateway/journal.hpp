@@ -19,7 +19,7 @@ storage::JournalReader make_journal_reader(State& state) {
     return {};
   };
   const auto on_record = [&state](ByteView bytes) -> Result<> {
-    state.apply(TUVALO_TRY(decode<typename State::Record>(bytes)));
+    state.apply(TUVALO_TRY(decode_trusted<typename State::Record>(bytes)));
     return {};
   };
   return {on_checkpoint, on_record};

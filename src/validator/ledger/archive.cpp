@@ -20,7 +20,7 @@ void Archive::store_block(const ExecutedBlockPtr& block, const ResultCertificate
   ++backlog_block_count_;
   if (!block->settler_encoding.empty()) {
     const std::lock_guard lock(history_mutex_);
-    snapshot_history_ = decode<execution::Settler>(block->settler_encoding).value().get_history();
+    snapshot_history_ = decode_trusted<execution::Settler>(block->settler_encoding).value().get_history();
   }
   context_.run_task(
       context_.runners.archive,

@@ -79,7 +79,7 @@ Task Executor::prepare_opening(const std::shared_ptr<ExecutedBlock>& block, prot
 void Executor::roll_back(const Speculation& speculation, Task opening) {
   ++context_.counters.discarded_speculation_count;
   // This also drops the stealth channels, which the block may have cached under a wrong account index.
-  pipeline_->settler = decode<execution::Settler>(speculation.previous_settler_encoding).value();
+  pipeline_->settler = decode_trusted<execution::Settler>(speculation.previous_settler_encoding).value();
   const Instant started_at = context_.clock.get_now();
   handlers_.copy_executed_state([this, pipeline = pipeline_, started_at,
                                  opening = std::move(opening)](const std::shared_ptr<execution::State>& copy) {

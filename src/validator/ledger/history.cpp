@@ -70,7 +70,7 @@ bool check_stored_root(Context& context, const TrustedRoot& expected, const Resu
 template <class Part>
 std::vector<Part> decode_parts(const Context& context, const FetchedHistory& fetched) {
   const uint64_t kept_count = (fetched.request.last_height + 1 - context.results->get_first_result_height()).value;
-  Decoder decoder(fetched.encoding);
+  Decoder decoder(fetched.encoding, get_decoding_memory_limit(fetched.encoding.size()));
   std::vector<Part> parts;
   while (parts.size() < std::min<uint64_t>(fetched.request.height_count, kept_count) &&
          !decoder.get_remaining().empty()) {

@@ -143,7 +143,7 @@ std::optional<UpdateFinder::Update> UpdateFinder::read_update(const AccountId& a
   auto stored = context_.check_read(context_.results->get_update(height, account));
   if (!stored) return std::nullopt;
   if (!*stored) return Update();
-  Result<AccountUpdate> update = decode<AccountUpdate>((*stored)->update);
+  Result<AccountUpdate> update = decode_trusted<AccountUpdate>((*stored)->update);
   if (!update) return std::nullopt;
   return ProvenUpdate{std::move(*update), std::move((*stored)->path)};
 }
