@@ -1,4 +1,5 @@
 // Writes the trading page's static files to the directory that the argument names. The SDK must be compiled.
+import { createHash } from "node:crypto";
 import { cp, readFile, rm, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 
@@ -21,8 +22,15 @@ const { metafile } = await build({
   metafile: true,
   logLevel: "warning",
 });
-await cp(getSource("trading/index.html"), join(outputDirectory, "index.html"));
 await cp(getSource("common/icon.svg"), join(outputDirectory, "icon.svg"));
+
+// A reload revalidates only the document, so the URL of each other file changes with its content.
+let html = await readFile(getSource("trading/index.html"), "utf8");
+for (const name of ["main.js", "style.css", "icon.svg"]) {
+  const hash = createHash("sha256").update(await readFile(join(outputDirectory, name)));
+  html = html.replaceAll(`"${name}"`, `"${name}?${hash.digest("hex").slice(0, 16)}"`);
+}
+await writeFile(join(outputDirectory, "index.html"), html);
 
 // The bundled packages' licences require their text in every copy.
 const packageDirectories = new Set(

@@ -124,6 +124,7 @@ test("an isolated position takes more margin, which moves its liquidation price"
   await clickButton(page, "Done");
   await submitOrder(page, { type: "market", size: "0.1" });
   await waitForRow(page, "positions", "Isolated 10×, 1,000.00", "92,307.6");
+  await waitForText(page, "account", /Cross initial margin0.00Cross maintenance margin0.00/);
 
   await clickButton(page, "Isolated 10×, 1,000.00");
   await submitField("margin-amount", "500", "Add margin", "Adding 500.00 USD of margin in BTCUSDC took effect");
@@ -241,7 +242,7 @@ test("a sub-account gets money by a transfer once it is open, and has its own ba
   await switchAccount(1, "0.00");
   await waitForText(page, "account-button", "Sub-account 1");
   await switchAccount(0, "10,000.00");
-  await sendTransfer("1", "The transfer of 250.00 USD to sub-account 1 took effect");
+  await sendTransfer("1", /The transfer of 250.00 USD to sub-account 1 took effect.*a fee of 1 USD/);
   await switchAccount(1, "249.00");
   assert.equal(
     await page.textContent("#account-id"),

@@ -302,6 +302,7 @@ test("after an absence longer than validators keep updates, the page claims no o
   await cluster.pruneUpdates();
   path.restore();
   await waitForText(page, "action-notices", "is too old to trace");
+  await waitForText(page, "action-notices", "Check your statement for fills and liquidations");
   await waitForText(page, "open-label", "(2)");
   // W30: one of its two fills was skipped.
   await cluster.runTerminal(0, "order place sell 0.01 BTCUSDC --price 99950");

@@ -40,8 +40,8 @@ export class TestWallet {
     });
   }
 
-  async install(context) {
-    await context.exposeFunction("askTestWallet", async (request) => {
+  async install(context, name = "Test wallet") {
+    await context.exposeFunction(`ask ${name}`, async (request) => {
       const run = () => this.#answer(request);
       try {
         return { result: await (this.overrides[request.method]?.(run, request) ?? run()) };
@@ -49,17 +49,17 @@ export class TestWallet {
         return { error: { code, message, data } };
       }
     });
-    await context.addInitScript(() => {
+    await context.addInitScript((walletName) => {
       const request = async (fields) => {
-        const { result, error } = await window.askTestWallet(fields);
+        const { result, error } = await window[`ask ${walletName}`](fields);
         if (error) throw error;
         return result;
       };
-      const detail = { info: { name: "Test wallet" }, provider: { request } };
+      const detail = { info: { name: walletName }, provider: { request } };
       addEventListener("eip6963:requestProvider", () =>
         dispatchEvent(new CustomEvent("eip6963:announceProvider", { detail })),
       );
-    });
+    }, name);
   }
 
   async #answer({ method, params }) {

@@ -7,7 +7,14 @@ import { encodeAbiParameters, getAddress, parseGwei, toFunctionSelector } from "
 
 import { runTuvalo, waitUntil } from "../harness/devnet.js";
 import { waitForRow, waitForText } from "./browser_testing.js";
-import { clickButton, connectAndMint, PageDevnet, redeemWithdrawal, sendDeposit } from "./trading_page_testing.js";
+import {
+  clickButton,
+  connectAndMint,
+  PageDevnet,
+  redeemWithdrawal,
+  sendDeposit,
+  TestWallet,
+} from "./trading_page_testing.js";
 
 const unknownHash = `0x${"12".repeat(32)}`;
 let cluster;
@@ -194,6 +201,90 @@ test("a page whose configuration names another token asks the wallet for nothing
   await clickButton(page, "Deposit or withdraw");
   await sendDeposit(page, "10");
   await waitForText(page, "deposit-message", "holds another token");
+});
+
+test("W40: a wallet's other address neither deposits nor becomes the destination until the trader confirms it", async () => {
+  const { page, wallet } = await openFundedWallet();
+  const firstAddress = wallet.account.address;
+  wallet.account = new TestWallet(cluster.nodes.evm).account;
+  await waitForText(page, "linked-wallet", `has switched to ${wallet.account.address}`);
+  await sendDeposit(page, "10");
+  await waitForText(page, "deposit-message", "has switched to another address");
+  assert.equal(await page.inputValue("#withdrawal-destination"), firstAddress);
+  await clickButton(page, "Use the new address with this account");
+  await waitUntil(
+    "the destination has changed",
+    async () => (await page.inputValue("#withdrawal-destination")) === wallet.account.address,
+  );
+});
+
+test("W40: with two wallets, an account that a password opens uses its own, and another account asks", async () => {
+  const context = await cluster.createContext();
+  const otherWallet = new TestWallet(cluster.nodes.evm);
+  await otherWallet.install(context, "Other wallet");
+  const { page, wallet } = await openFundedWallet(context);
+  await clickButton(page, "Done");
+  await clickButton(page, "Account");
+  await page.fill("#new-password", "a long password");
+  await clickButton(page, "Save");
+  await waitForText(page, "account-message", "Saved");
+  await page.close();
+
+  const tab = await cluster.openTab(context);
+  await tab.fill("#unlock-password", "a long password");
+  await clickButton(tab, "Unlock");
+  await clickButton(tab, "Deposit or withdraw");
+  await sendDeposit(tab, "10");
+  await waitForRow(tab, "transfer-list", "Credited");
+  assert.equal(await wallet.readTokenBalance(), 9_990_000_000n);
+
+  const keyFileTab = await openTransfers(3, context);
+  await sendDeposit(keyFileTab, "10");
+  await waitForText(keyFileTab, "deposit-message", "Choose your wallet");
+  assert.equal(otherWallet.chainId, "0x1", "the other wallet was asked to switch its chain");
+  await clickButton(keyFileTab, "Use Test wallet");
+  await waitForText(keyFileTab, "linked-wallet", `Test wallet ${wallet.account.address}`);
+});
+
+test("W41: a withdrawal's progress is unknown while no bridge answers", async () => {
+  const context = await cluster.createContext();
+  let handleRequest = (route) => route.fulfill({ status: 404, json: { error: "not published yet" } });
+  await context.route("**/v1/withdrawals/*", (route) => handleRequest(route));
+  const page = await openTransfers(3, context);
+  await sendWithdrawal(page, "100", `0x${"ab".repeat(20)}`);
+  await waitForText(page, "transfer-list", "1 of 4: waiting");
+  handleRequest = (route) => route.abort();
+  await waitForText(page, "transfer-list", "Unknown: no bridge has answered");
+});
+
+test("W41: a deposit whose prompt outlasts a reload has no row, and a change of network ends an approval", async () => {
+  const { page, wallet } = await openFundedWallet();
+  overrideDeposit(wallet, () => new Promise(() => {}));
+  await sendDeposit(page, "20");
+  await waitForRow(page, "transfer-list", "1 of 4: waiting for your wallet");
+  await waitForText(page, "deposit-message", "Step 2 of 2");
+  await page.reload();
+  await clickButton(page, "Deposit or withdraw");
+  await waitForText(page, "transfer-list", "A deposit of 20.00 USD was waiting");
+  assert.deepEqual(await listProgress(page), []);
+
+  wallet.overrides.eth_sendTransaction = () => ((wallet.chainId = "0x1"), unknownHash);
+  await sendDeposit(page, "30");
+  await waitForText(page, "deposit-message", "Switch back");
+});
+
+test("W43: a wallet's node that is down, and a mistyped recipient, get messages in a trader's words", async () => {
+  const { page, wallet } = await openFundedWallet();
+  wallet.overrides.eth_call = () => Promise.reject({ code: -32603, message: "Failed to fetch" });
+  await sendDeposit(page, "10");
+  for (const id of ["deposit-message", "stale-notice"])
+    await waitForText(page, id, /its network does not answer. Check your wallet.$/);
+
+  const fundedPage = await openTransfers(3);
+  await fundedPage.fill("#transfer-amount", "1,000.00");
+  await fundedPage.fill("#transfer-recipient", "0xab");
+  await clickButton(fundedPage, "Transfer");
+  await waitForText(fundedPage, "transfer-message", /^The recipient is mistyped/);
 });
 
 // It leaves the contract locked.

@@ -4,9 +4,13 @@ import { getErrorMessage } from "./format.js";
 
 /** The server answered with an error. Any other error of a request means that its outcome is unknown. */
 export class ReplyError extends Error {
-  /** @param {{error?: string}} body */
-  constructor(body) {
+  /**
+   * @param {{error?: string}} body
+   * @param {number} status
+   */
+  constructor(body, status) {
     super(body.error);
+    this.status = status;
   }
 }
 
@@ -14,7 +18,7 @@ export class ReplyError extends Error {
 export async function fetchJson(target, options = {}, timeoutMs = 5000) {
   const response = await fetch(target, { ...options, cache: "no-store", signal: AbortSignal.timeout(timeoutMs) });
   const body = await response.json();
-  if (!response.ok) throw new ReplyError(body);
+  if (!response.ok) throw new ReplyError(body, response.status);
   return body;
 }
 

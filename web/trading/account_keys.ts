@@ -1,5 +1,5 @@
 // Where an account's secret comes from, and where it is kept. A secret is a recovery phrase or a key file's text. It
-// stays in the tab's session storage, and reaches other storage only encrypted.
+// is stored only encrypted: under a password, or in a tab's session storage under a key that a sign-out deletes.
 import { hkdf } from "@noble/hashes/hkdf.js";
 import { sha256 } from "@noble/hashes/sha2.js";
 import { base64 } from "@scure/base";
@@ -12,6 +12,7 @@ import type { Address } from "viem";
 import { createSiweMessage } from "viem/siwe";
 
 import type { Config } from "./config.js";
+import type { WalletLink, WalletLinkStore } from "./linked_wallet.js";
 import type { Wallet } from "./wallet.js";
 
 const passwordIterationCount = 600_000;
@@ -89,16 +90,54 @@ async function derivePasswordKey(password: string, salt: BufferSource): Promise<
   return crypto.subtle.deriveKey(derivation, material, { name: "AES-GCM", length: 256 }, false, ["encrypt", "decrypt"]);
 }
 
+const importSessionKey = (text: string): Promise<CryptoKey> =>
+  crypto.subtle.importKey("raw", base64.decode(text).slice(), "AES-GCM", false, ["encrypt", "decrypt"]);
+
+/** Returns the nonce, followed by the ciphertext. */
+async function encryptSecret(key: CryptoKey, secret: string): Promise<Uint8Array> {
+  const iv = crypto.getRandomValues(new Uint8Array(nonceSize));
+  const ciphertext = await crypto.subtle.encrypt({ name: "AES-GCM", iv }, key, new TextEncoder().encode(secret));
+  return Uint8Array.of(...iv, ...new Uint8Array(ciphertext));
+}
+
+async function decryptSecret(key: CryptoKey, bytes: Uint8Array): Promise<string> {
+  const cipher = { name: "AES-GCM", iv: bytes.slice(0, nonceSize) };
+  return new TextDecoder().decode(await crypto.subtle.decrypt(cipher, key, bytes.slice(nonceSize)));
+}
+
+const getAccountText = (secret: string): string => formatAccountId(openSecret(secret).accountId);
+
 /** The secrets and backup marks of one chain. `account` is a secret's name, which starts with its account's id. */
 export class SecretStore {
   constructor(private readonly chainId: string) {}
 
-  getSessionSecret(): string | undefined {
-    return sessionStorage.getItem(`${this.chainId}/secret`) ?? undefined;
+  /** Returns nothing if any tab has signed out of the account since this one stored its secret. */
+  async readSessionSecret(): Promise<string | undefined> {
+    const [account, ciphertext] = sessionStorage.getItem(`${this.chainId}/secret`)?.split(" ") ?? [];
+    try {
+      const key = await importSessionKey(localStorage.getItem(`${this.chainId}/session-key/${account}`) ?? "");
+      return await decryptSecret(key, base64.decode(ciphertext));
+    } catch {
+      for (const name of ["secret", "sub-account"]) sessionStorage.removeItem(`${this.chainId}/${name}`);
+      return undefined;
+    }
   }
 
-  setSessionSecret(secret: string): void {
-    sessionStorage.setItem(`${this.chainId}/secret`, secret);
+  /** All tabs of an account share one key, so `endSession` also reaches those that are closed or suspended. */
+  async startSession(secret: string): Promise<void> {
+    const account = getAccountText(secret);
+    const keyName = `${this.chainId}/session-key/${account}`;
+    const keyText = localStorage.getItem(keyName) ?? base64.encode(crypto.getRandomValues(new Uint8Array(32)));
+    localStorage.setItem(keyName, keyText);
+    const ciphertext = await encryptSecret(await importSessionKey(keyText), secret);
+    sessionStorage.setItem(`${this.chainId}/secret`, `${account} ${base64.encode(ciphertext)}`);
+  }
+
+  /** Calls `onEnd` once another tab has ended the session, also if this one was in the back-forward cache then. */
+  watchSession(onEnd: () => void): void {
+    const checkSession = () => void this.readSessionSecret().then((secret) => secret ?? onEnd());
+    for (const type of ["storage", "pageshow"]) addEventListener(type, checkSession);
+    checkSession();
   }
 
   /** Zero is the secret's own account. */
@@ -110,8 +149,16 @@ export class SecretStore {
     sessionStorage.setItem(`${this.chainId}/sub-account`, String(index));
   }
 
-  endSession(): void {
-    for (const name of ["secret", "sub-account"]) sessionStorage.removeItem(`${this.chainId}/${name}`);
+  endSession(secret: string): void {
+    localStorage.removeItem(`${this.chainId}/session-key/${getAccountText(secret)}`);
+  }
+
+  getWalletLinkStore(secret: string): WalletLinkStore {
+    const name = `${this.chainId}/wallet/${getAccountText(secret)}`;
+    return {
+      getLink: () => JSON.parse(localStorage.getItem(name) ?? "{}") as WalletLink,
+      setLink: (link) => localStorage.setItem(name, JSON.stringify(link)),
+    };
   }
 
   hasBackup(account: string): boolean {
@@ -128,22 +175,16 @@ export class SecretStore {
   }
 
   async storeEncrypted(account: string, secret: string, password: string): Promise<void> {
-    const header = crypto.getRandomValues(new Uint8Array(saltSize + nonceSize));
-    const key = await derivePasswordKey(password, header.subarray(0, saltSize));
-    const cipher = { name: "AES-GCM", iv: header.subarray(saltSize) };
-    const ciphertext = new Uint8Array(await crypto.subtle.encrypt(cipher, key, new TextEncoder().encode(secret)));
-    localStorage.setItem(
-      `${this.chainId}/encrypted/${account}`,
-      base64.encode(Uint8Array.of(...header, ...ciphertext)),
-    );
+    const salt = crypto.getRandomValues(new Uint8Array(saltSize));
+    const ciphertext = await encryptSecret(await derivePasswordKey(password, salt), secret);
+    localStorage.setItem(`${this.chainId}/encrypted/${account}`, base64.encode(Uint8Array.of(...salt, ...ciphertext)));
   }
 
   async readEncrypted(account: string, password: string): Promise<string> {
     const bytes = base64.decode(localStorage.getItem(`${this.chainId}/encrypted/${account}`) ?? "").slice();
     const key = await derivePasswordKey(password, bytes.subarray(0, saltSize));
-    const cipher = { name: "AES-GCM", iv: bytes.subarray(saltSize, saltSize + nonceSize) };
     try {
-      return new TextDecoder().decode(await crypto.subtle.decrypt(cipher, key, bytes.subarray(saltSize + nonceSize)));
+      return await decryptSecret(key, bytes.subarray(saltSize));
     } catch (cause) {
       throw new Error("The password is wrong.", { cause });
     }

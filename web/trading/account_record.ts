@@ -8,6 +8,11 @@ import type { OrderTerms } from "./figures.js";
 import type { CancelReason } from "./refusals.js";
 
 export const maxRowCount = 200;
+/** After it, only the chain's credit shows an interrupted deposit. */
+const interruptedDepositLifetimeMs = 600_000;
+
+type Fill = Extract<TradingEvent, { kind: "fill" }>;
+export type ForcedFillType = Exclude<Fill["type"], "maker" | "taker">;
 
 export type ActionOutcome =
   | { readonly state: "saved"; readonly refusal: RefusalReason | undefined }
@@ -42,14 +47,22 @@ export interface OrderRecord {
   fee: bigint;
   preconfirmationMs?: number;
   savedMs?: number;
+  isTriggered?: boolean;
+  /** Set if the row is no order, but one block's fills by which the exchange closed a position. */
+  readonly forcedType?: ForcedFillType;
+  /** Of such a row, until the trader dismisses it. */
+  hasNotice?: boolean;
 }
 
 export interface Deposit {
   readonly kind: "deposit";
   readonly timeMs: number;
   readonly amount: bigint;
-  /** In the state "missing", the wallet may have sent it, and its node knows no such transaction. */
-  state: "signing" | "sent" | "missing" | "included" | "final" | "credited" | "failed" | "untracked";
+  /**
+   * In the state "missing", the wallet may have sent it, and its node knows no such transaction. In "interrupted", the
+   * page that asked the wallet has closed, so no answer will come.
+   */
+  state: "signing" | "interrupted" | "sent" | "missing" | "included" | "final" | "credited" | "failed" | "untracked";
   /** The EVM chain's height before the wallet was asked. A credit that matches no deposit of this browser has none. */
   readonly firstBlock?: bigint;
   transactionHash?: Hex;
@@ -79,6 +92,8 @@ export interface AccountRecord {
   resumeHeight?: bigint;
   checkpoint?: Uint8Array;
   isRegistered: boolean;
+  /** Updates were skipped, and any forced close in them has no row. It holds until the trader dismisses its notice. */
+  hasSkipNotice?: boolean;
   /** The lists are oldest first. */
   actions: ActionRecord[];
   orders: OrderRecord[];
@@ -101,6 +116,14 @@ export function isRecord(value: unknown): value is AccountRecord {
 
 export const isPending = ({ state }: OrderRecord): boolean => state === "sent" || state === "preconfirmed";
 
+export const isInterrupted = (row: TransferRecord): boolean => row.kind === "deposit" && row.state === "interrupted";
+
+/** Call it once for each load of the page. */
+export function resumeRecord(record: AccountRecord): void {
+  for (const action of record.actions) action.hasNotice ||= action.outcome === undefined;
+  for (const row of record.transfers) if (row.kind === "deposit" && row.state === "signing") row.state = "interrupted";
+}
+
 export function isInProgress(transfer: TransferRecord): boolean {
   if (transfer.kind === "transfer") return false;
   if (transfer.kind === "withdrawal") return !transfer.isPaid;
@@ -115,8 +138,25 @@ export function findPlacedOrder(record: AccountRecord, action: ActionRecord): Or
   return action.kind === "placeOrder" ? findOrder(record, action.clientOrderId) : undefined;
 }
 
+/** No order has a negative id. */
+const forcedCloseTerms = {
+  clientOrderId: -1n,
+  price: 0n,
+  size: 0n,
+  timeInForce: "ioc",
+  reduceOnly: true,
+  type: "market",
+  maxSlippageBps: 0,
+  trigger: "none",
+  triggerPrice: 0n,
+} as const;
+
+function createOrder(terms: OrderTerms, timeMs: number): OrderRecord {
+  return { terms, timeMs, state: "sent", filledSize: 0n, filledTickLots: 0n, fee: 0n };
+}
+
 export function addOrder(record: AccountRecord, terms: OrderTerms, timeMs: number): OrderRecord {
-  const order: OrderRecord = { terms, timeMs, state: "sent", filledSize: 0n, filledTickLots: 0n, fee: 0n };
+  const order = createOrder(terms, timeMs);
   record.orders.push(order);
   return order;
 }
@@ -150,6 +190,27 @@ export function matchCredits({ transfers }: AccountRecord): void {
   }
 }
 
+function addFill(order: OrderRecord, { size, price, fee }: Fill): void {
+  order.filledSize += size;
+  order.filledTickLots += price * size;
+  order.fee += fee;
+}
+
+/** One row for each market, side and type among the forced fills of `events`. */
+function listForcedCloses(events: readonly TradingEvent[], timeMs: number): OrderRecord[] {
+  const rows = new Map<string, OrderRecord>();
+  for (const fill of events) {
+    if (fill.kind !== "fill" || fill.type === "maker" || fill.type === "taker") continue;
+    const { market, side, type: forcedType } = fill;
+    const key = `${market} ${side} ${forcedType}`;
+    const terms = { ...forcedCloseTerms, market, side };
+    const row = rows.get(key) ?? { ...createOrder(terms, timeMs), state: "filled", forcedType, hasNotice: true };
+    addFill(row, fill);
+    rows.set(key, { ...row, terms: { ...terms, size: row.filledSize } });
+  }
+  return [...rows.values()];
+}
+
 function applyEvent(record: AccountRecord, event: TradingEvent, timeMs: number): void {
   if (event.kind === "deposit") {
     record.transfers.push({ kind: "deposit", timeMs, amount: event.amount, state: "credited" });
@@ -166,10 +227,9 @@ function applyEvent(record: AccountRecord, event: TradingEvent, timeMs: number):
   if (event.kind === "orderModified")
     order.terms = { ...order.terms, price: event.price, size: order.filledSize + event.remainingSize };
   if (event.kind === "orderCancelled") [order.state, order.reason] = ["cancelled", event.refusal ?? event.reason];
+  if (event.kind === "orderTriggered") order.isTriggered = true;
   if (event.kind === "fill") {
-    order.filledSize += event.size;
-    order.filledTickLots += event.price * event.size;
-    order.fee += event.fee;
+    addFill(order, event);
     if (event.remainingSize === 0n) order.state = "filled";
   }
 }
@@ -184,6 +244,7 @@ export function applyUpdate(record: AccountRecord, update: AccountUpdate, timeMs
     if (action) resolveAction(record, action, { state: "saved", refusal: refusal?.reason });
   }
   for (const event of update.events) applyEvent(record, event, timeMs);
+  record.orders.push(...listForcedCloses(update.events, timeMs));
   for (const withdrawal of update.withdrawals) addWithdrawal(record, withdrawal, timeMs);
 }
 
@@ -217,11 +278,15 @@ export function skipMissedUpdates(record: AccountRecord): void {
 }
 
 /** Keeps the newest rows of each list, and all that still need the trader's attention. */
-export function trimRecord(record: AccountRecord): void {
+export function trimRecord(record: AccountRecord, timeMs: number): void {
   const trim = <Row>(rows: Row[], isKept: (row: Row) => boolean) =>
     rows.filter((row, index) => index >= rows.length - maxRowCount || isKept(row));
   record.actions = record.actions.filter(({ outcome, hasNotice }) => outcome === undefined || hasNotice);
   const namedIds = new Set(record.actions.map(({ clientOrderId }) => clientOrderId));
-  record.orders = trim(record.orders, ({ terms }) => namedIds.has(terms.clientOrderId));
-  record.transfers = trim(record.transfers, isInProgress);
+  record.orders = trim(
+    record.orders,
+    ({ terms, hasNotice }) => hasNotice === true || namedIds.has(terms.clientOrderId),
+  );
+  const isExpired = (row: TransferRecord) => isInterrupted(row) && timeMs > row.timeMs + interruptedDepositLifetimeMs;
+  record.transfers = trim(record.transfers, isInProgress).filter((row) => !isExpired(row));
 }

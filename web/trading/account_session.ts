@@ -63,7 +63,7 @@ export class AccountSession {
     readonly keys: TraderKeys | Signer,
     readonly store: RecordStore,
   ) {
-    for (const action of this.record.actions) action.hasNotice ||= action.outcome === undefined;
+    records.resumeRecord(this.record);
     this.record.isRegistered ||= !("viewerKey" in keys);
     store.onRelease = () => this.closeTrader("The account is open in another tab.");
   }
@@ -175,7 +175,9 @@ export class AccountSession {
       if (error instanceof TimeoutError) return;
       this.addFailure(getErrorMessage(error));
       // The SDK closes itself only if it can never read the updates.
-      if (!this.tradersClosedByPage.has(trader)) records.skipMissedUpdates(this.record);
+      if (this.tradersClosedByPage.has(trader)) return;
+      this.record.hasSkipNotice ||= this.record.resumeHeight !== undefined;
+      records.skipMissedUpdates(this.record);
     }
   }
 
@@ -192,7 +194,7 @@ export class AccountSession {
   private advanceRecord(): void {
     if (this.trader !== undefined && this.isConnected)
       records.advanceRecord(this.record, this.trader.getStatus().deliveredHeight);
-    records.trimRecord(this.record);
+    records.trimRecord(this.record, Date.now());
   }
 
   private handleTick(): void {

@@ -4,17 +4,18 @@ import { formatAccountId } from "@tuvalo/sdk";
 import * as viem from "viem";
 import type { Address, Hex } from "viem";
 
-import { fetchJson } from "../common/polling.js";
+import { fetchJson, ReplyError } from "../common/polling.js";
 import type { Deposit, Withdrawal } from "./account_record.js";
 import type { AccountSession } from "./account_session.js";
 import type { Config } from "./config.js";
 import { formatExactUsd } from "./figures.js";
-import { isUnsentError } from "./wallet.js";
+import { isUnsentError, wrongChainText } from "./wallet.js";
 import type { EvmClient, Wallet } from "./wallet.js";
 
 const minDeposit = 1_000_000n;
 const faucetAmount = 10_000_000_000n;
 const accountTarget = 0;
+const chainCheckIntervalMs = 500;
 
 const abi = viem.parseAbi([
   "function token() view returns (address)",
@@ -134,8 +135,8 @@ export class BridgeContract {
     return (await client.readContract(call)) >= amount;
   }
 
-  /** Returns nothing if the bridge does not answer, or does not know the withdrawal yet. */
-  fetchReport({ id }: Withdrawal): Promise<WithdrawalReport | undefined> {
+  /** Returns null if a bridge does not know the withdrawal yet, and undefined if none answers. */
+  fetchReport({ id }: Withdrawal): Promise<WithdrawalReport | null | undefined> {
     return this.fetchFromBridge(`/v1/withdrawals/${id.slice(2)}`);
   }
 
@@ -151,7 +152,7 @@ export class BridgeContract {
 
   /** What a bridge says, for a trader whose wallet cannot read the contract. */
   async fetchStatus(): Promise<BridgeStatus | undefined> {
-    const status = await this.fetchFromBridge<Record<string, unknown> | null>("/v1/status");
+    const status = await this.fetchFromBridge<Record<string, unknown>>("/v1/status");
     if (!status) return undefined;
     const fee = status.relay_fee_micro_usd as number;
     return {
@@ -212,20 +213,35 @@ export class BridgeContract {
       );
   }
 
-  /** Each request goes to a random bridge, so one that is down or dishonest cannot hide a withdrawal's progress. */
-  private fetchFromBridge<T>(path: string): Promise<T | undefined> {
+  /**
+   * Each request starts at a random bridge, so one that is down or dishonest cannot hide a withdrawal's progress. Returns
+   * null for status 404, and undefined if no bridge answers.
+   */
+  private async fetchFromBridge<T>(path: string): Promise<T | null | undefined> {
     const { urls } = this.config.bridge;
-    const url = urls[Math.floor(Math.random() * urls.length)];
-    return fetchJson(url + path).catch(() => undefined) as Promise<T | undefined>;
+    const firstIndex = Math.floor(Math.random() * urls.length);
+    for (const url of [...urls.slice(firstIndex), ...urls.slice(0, firstIndex)]) {
+      try {
+        return (await fetchJson(url + path)) as T;
+      } catch (error) {
+        if (error instanceof ReplyError && error.status === 404) return null;
+      }
+    }
+    return undefined;
   }
 }
 
 async function confirmTransaction(client: EvmClient, sent: Promise<Hex>): Promise<void> {
   const replacementReasons: string[] = [];
-  const { status } = await client.waitForTransactionReceipt({
+  const receipt = client.waitForTransactionReceipt({
     hash: await sent,
     onReplaced: ({ reason }) => replacementReasons.push(reason),
   });
+  // On another chain the wallet's node would never show the receipt.
+  while (!(await Promise.race([receipt, new Promise((resolve) => setTimeout(resolve, chainCheckIntervalMs))]))) {
+    if ((await client.getChainId()) !== client.chain.id) throw new Error(wrongChainText);
+  }
+  const { status } = await receipt;
   // The receipt is then that of the replacement.
   if (replacementReasons.some((reason) => reason !== "repriced"))
     throw new Error("Your wallet cancelled the transaction.");

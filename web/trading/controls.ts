@@ -7,6 +7,8 @@ import { formatCount } from "./figures.js";
 import { describeError } from "./wallet.js";
 
 const maxCount = 2n ** 63n - 1n;
+/** As the page shows numbers. A single comma without a decimal point could be a decimal comma, and is refused. */
+const groupedNumberPattern = /^-?[1-9]\d{0,2}((,\d{3})+\.\d+|(,\d{3}){2,})$/;
 
 export const getValue = (id: string): string => getInput(id).value.trim();
 export const getChoice = (id: string): string => (getElement(id).querySelector(":checked") as HTMLInputElement).value;
@@ -22,6 +24,7 @@ export function setFieldUsed(id: string, isUsed: boolean): void {
 export function readSignedCount(id: string, name: string, unit: Decimal): bigint {
   const text = getValue(id)
     .replace(/^\+(?!-)/, "")
+    .replace(groupedNumberPattern, (number) => number.replaceAll(",", ""))
     .replace(/(?<=^-?)\./, "0.");
   if (!/^-?\d+(\.\d+)?$/.test(text)) throw new Error(`Enter the ${name} as a number, such as 12.5, with no commas.`);
   try {

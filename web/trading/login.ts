@@ -6,7 +6,7 @@ import { derivePhrase, isKeyFile, maxSubAccountIndex, openSecret } from "./accou
 import type { SecretStore } from "./account_keys.js";
 import type { Config } from "./config.js";
 import { getDialog, getValue, readInteger, runTask } from "./controls.js";
-import { chooseWallet, connectWallet, listProviders } from "./wallet.js";
+import { connectWallet, listProviders } from "./wallet.js";
 
 const checkedWordCount = 3;
 
@@ -67,7 +67,7 @@ function renderWallets(): void {
   setContent("wallets", ...(buttons.length > 0 ? buttons : [absence]));
 }
 
-/** Shows the login until the trader has opened an account. */
+/** Shows the login until the trader has opened an account, and starts its session. */
 export async function waitForSecret(config: Config, secrets: SecretStore): Promise<string> {
   renderWallets();
   addEventListener("eip6963:announceProvider", renderWallets);
@@ -82,10 +82,12 @@ export async function waitForSecret(config: Config, secrets: SecretStore): Promi
     };
     onAction("connect", ({ name }) =>
       runTask("login-message", async (report) => {
-        chooseWallet(name);
         report(`Sign the message in your wallet. It must name ${location.host}.`);
         const onSecondRequest = () => report("Sign once more, to check that your wallet can open the account again.");
-        resolve(await derivePhrase(config, await connectWallet(config.bridge), onSecondRequest));
+        const wallet = await connectWallet(config.bridge, name);
+        const phrase = await derivePhrase(config, wallet, onSecondRequest);
+        secrets.getWalletLinkStore(phrase).setLink({ name, address: wallet.address });
+        resolve(phrase);
       }),
     );
     onAction("create-account", () => {
@@ -99,6 +101,7 @@ export async function waitForSecret(config: Config, secrets: SecretStore): Promi
       ),
     );
   });
+  await secrets.startSession(secret);
   getInput("secret").value = getInput("unlock-password").value = "";
   getElement("login").hidden = true;
   return secret;
@@ -143,7 +146,7 @@ export function initializeAccountSettings(secrets: SecretStore, secret: string):
     render();
   });
   onAction("sign-out", () => {
-    secrets.endSession();
+    secrets.endSession(secret);
     location.reload();
   });
 }

@@ -6,6 +6,7 @@ import { getErrorMessage } from "../common/format.js";
 import { openSecret, SecretStore } from "./account_keys.js";
 import { AccountSession } from "./account_session.js";
 import { fetchConfig } from "./config.js";
+import { LinkedWallet } from "./linked_wallet.js";
 import { initializeAccountSettings, waitForSecret } from "./login.js";
 import { RecordStore } from "./record_store.js";
 import { Workspace } from "./workspace.js";
@@ -16,8 +17,8 @@ async function runPage(): Promise<void> {
   if (!isSecureContext) throw new Error("The page holds keys, so it runs only over HTTPS or on localhost.");
   const config = await fetchConfig();
   const secrets = new SecretStore(config.chainId);
-  const secret = secrets.getSessionSecret() ?? (await waitForSecret(config, secrets));
-  secrets.setSessionSecret(secret);
+  const secret = (await secrets.readSessionSecret()) ?? (await waitForSecret(config, secrets));
+  secrets.watchSession(() => location.reload());
   const keys = openSecret(secret, secrets.getSubAccountIndex());
   const account = formatAccountId(keys.accountId);
   setContent("account-id", account);
@@ -25,11 +26,13 @@ async function runPage(): Promise<void> {
 
   showChainState("warning", "Waiting", "Another tab has this account open. Close it if this message stays.");
   const session = new AccountSession(config, keys, await RecordStore.open(`${config.chainId}/${account}`));
-  new Workspace(session, (index) => formatAccountId(openSecret(secret, index).accountId)).start();
+  const wallet = new LinkedWallet(config.bridge, secrets.getWalletLinkStore(secret));
+  new Workspace(session, wallet, (index) => formatAccountId(openSecret(secret, index).accountId)).start();
   await session.run();
   showChainState("warning", "In another tab", "");
   for (const dialog of document.querySelectorAll("dialog")) dialog.close();
-  for (const id of ["workspace", "account-menu", "action-notices", "finality"]) getElement(id).hidden = true;
+  for (const id of ["workspace", "account-menu", "action-notices", "link-notice", "finality"])
+    getElement(id).hidden = true;
   getElement("other-tab").hidden = false;
 }
 

@@ -2,7 +2,7 @@
 import { createElement, createSpan, getElement, onAction, setContent } from "../common/dom.js";
 import { formatDecimal } from "../common/format.js";
 import { findPlacedOrder } from "./account_record.js";
-import type { ActionRecord, OrderRecord } from "./account_record.js";
+import type { ActionRecord, ForcedFillType, OrderRecord } from "./account_record.js";
 import type { AccountSession, Submission } from "./account_session.js";
 import { formatAveragePrice, formatExactUsd, formatSize } from "./figures.js";
 import { describeReason } from "./refusals.js";
@@ -11,6 +11,9 @@ type Content = Node | string;
 
 const damagedRecordText =
   "This browser's record of your orders and transfers was damaged, and starts anew. Check your positions and statement.";
+const skipText =
+  "This page was closed for longer than validators keep updates. Check your statement for fills and liquidations. ";
+const activationFeeText = "If it was that account's first money, a fee of 1 USD was taken from it.";
 const writeFailureText = "The browser cannot store data, so the page sends nothing. Free some disk space, or reload.";
 
 const badges: Record<OrderRecord["state"], [label: string, className: string]> = {
@@ -24,13 +27,24 @@ const badges: Record<OrderRecord["state"], [label: string, className: string]> =
   unknown: ["Unknown", "warning"],
 };
 
-export function createStatus({ state, filledSize }: OrderRecord): HTMLElement {
+const forcedCloseNames: Record<ForcedFillType, [label: string, explanation: string]> = {
+  liquidation: ["Liquidated", "Your equity was below the maintenance margin."],
+  auto_deleverage: ["Deleveraged", "The book could not absorb another trader's liquidation."],
+  settlement: ["Settled", "The validators have settled the market."],
+};
+
+export const createTriggeredBadge = (): HTMLElement => createSpan("badge warning", "Triggered, waiting to fill");
+
+export function createStatus({ state, filledSize, forcedType, isTriggered }: OrderRecord): HTMLElement {
+  if (forcedType) return createSpan("badge bad", forcedCloseNames[forcedType][0]);
+  if (isTriggered && state === "open") return createTriggeredBadge();
   const isPartial = filledSize > 0n && (state === "open" || state === "cancelled");
   const [label, className] = badges[state];
   return createSpan(`badge ${className}`, isPartial ? `${label}, partly filled` : label);
 }
 
-export function describeOrderReason(session: AccountSession, { reason, terms }: OrderRecord): string {
+export function describeOrderReason(session: AccountSession, { reason, terms, forcedType }: OrderRecord): string {
+  if (forcedType) return forcedCloseNames[forcedType][1];
   return reason === undefined ? "" : describeReason(reason, session.markets.at(terms.market)?.parameters);
 }
 
@@ -59,6 +73,7 @@ function describeAction(session: AccountSession, action: ActionRecord): Content[
   const refusal = describeRefusal(session, action);
   if (refusal !== undefined) return [`${description} was refused. ${refusal}`];
   const order = findPlacedOrder(session.record, action);
+  if (action.kind === "transfer") return [`${description} took effect. ${activationFeeText}`];
   return order ? [`${description} had arrived: `, ...describeOrder(session, order)] : [`${description} took effect.`];
 }
 
@@ -95,10 +110,33 @@ function createHeightNotice(recordHeight: bigint, chainHeight: bigint): HTMLElem
   return createElement("p", {}, createSpan("", text), button);
 }
 
+const getNoticeKey = ({ forcedType, terms }: OrderRecord) => `${forcedType} ${terms.market} ${terms.side}`;
+
+const createDismissButton = (id: string) =>
+  createElement("button", { "data-action": "dismiss", "data-id": id }, "Dismiss");
+
+/** A liquidation can take many blocks, whose rows share one notice. */
+function createForcedCloseNotices(session: AccountSession): HTMLElement[] {
+  const totals = new Map<string, OrderRecord>();
+  for (const row of session.record.orders.filter(({ hasNotice }) => hasNotice)) {
+    const total = totals.get(getNoticeKey(row)) ?? { ...row, filledSize: 0n, filledTickLots: 0n, fee: 0n };
+    for (const field of ["filledSize", "filledTickLots", "fee"] as const) total[field] += row[field];
+    totals.set(getNoticeKey(row), total);
+  }
+  return [...totals].map(([key, total]) => {
+    const { side, market } = total.terms;
+    const position = `${side === "sell" ? "long" : "short"} ${session.markets.at(market)?.parameters.name ?? ""}`;
+    const content = [`Your ${position} position: `, ...describeOrder(session, total), " "];
+    return createElement("p", {}, ...content, createDismissButton(key));
+  });
+}
+
 export function initializeNotices(session: AccountSession): void {
   onAction("resume-from-chain", () => session.resumeFromChainHeight());
   onAction("dismiss", ({ id }) => {
     for (const action of session.record.actions) if (action.id === id) action.hasNotice = false;
+    for (const order of session.record.orders) if (getNoticeKey(order) === id) order.hasNotice = false;
+    if (id === "skip") session.record.hasSkipNotice = false;
     session.publishChange();
   });
 }
@@ -112,11 +150,12 @@ export function renderNotices(session: AccountSession): void {
     )?.order;
     if (action.kind === "cancelOrder" && action.outcome?.state === "dropped" && target)
       notice.append("The order is still open. ", createCancelButton(target.market, target.clientOrderId), " ");
-    if (action.outcome)
-      notice.append(createElement("button", { "data-action": "dismiss", "data-id": action.id }, "Dismiss"));
+    if (action.outcome) notice.append(createDismissButton(action.id));
     return notice;
   };
   const notices = session.record.actions.filter(({ hasNotice }) => hasNotice).map(createNotice);
+  notices.unshift(...createForcedCloseNotices(session));
+  if (session.record.hasSkipNotice) notices.push(createElement("p", {}, skipText, createDismissButton("skip")));
   const { wasDamaged, hasWriteFailure } = session.store;
   if (session.heightBelowRecord !== undefined)
     notices.push(createHeightNotice(session.record.resumeHeight ?? 0n, session.heightBelowRecord));

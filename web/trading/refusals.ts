@@ -27,7 +27,7 @@ const texts: Partial<Record<Reason, string>> = {
   below_min_notional: "The order is below this market's minimum.",
   outside_price_band: "The price is too far from the market price.",
   invalid_leverage: "This market does not allow that leverage.",
-  stale_oracle: "The price feed is late, so you can only close positions for now.",
+  stale_oracle: "A market of this order or of your positions is paused or has a late price, so you can only close.",
   insufficient_margin: "You do not have enough free margin.",
   insufficient_collateral: "Your collateral is too small for that many open orders.",
   reduce_only_would_increase: "It is reduce-only, and you have no position for it to reduce.",

@@ -31,6 +31,11 @@ export class SubmissionLine {
     return this.error === "";
   }
 
+  showError(text: string): void {
+    this.error = text;
+    this.session.onChange();
+  }
+
   render(): void {
     if (this.error !== "") setContent(this.elementId, createSpan("bad", this.error));
     else setContent(this.elementId, ...(this.submission ? describeSubmission(this.session, this.submission) : []));

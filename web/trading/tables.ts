@@ -11,8 +11,9 @@ import type { OrderRecord } from "./account_record.js";
 import type { AccountSession } from "./account_session.js";
 import * as figures from "./figures.js";
 import { formatPrice, formatSize, formatUsd } from "./figures.js";
-import type { Market, OrderTerms, Position } from "./figures.js";
-import { createCancelButton, createStatus, describeOrderReason } from "./outcomes.js";
+import type { Market, Position } from "./figures.js";
+import { createCancelButton, createStatus, createTriggeredBadge, describeOrderReason } from "./outcomes.js";
+import { isRepeatPossible } from "./repeated_clicks.js";
 
 const unreadText = "The account has not been read yet.";
 
@@ -93,23 +94,29 @@ export function renderAccount(session: AccountSession, selectedMarket: MarketPar
     return;
   }
   const { makerFeePpm, takerFeePpm } = getFeeRates(selectedMarket, snapshot.rollingVolume);
+  const hasIsolatedPosition = positions.some(({ mode }) => mode === "isolated");
+  const formatCrossLabel = (name: string) => formatName(hasIsolatedPosition ? `cross ${name}` : name);
   const facts: [string, Node | string][] = [
     ["Equity", formatUsd(snapshot.equity)],
     ["Balance", formatUsd(snapshot.balance)],
     ["Available", formatUsd(snapshot.available)],
-    ["Initial margin", formatUsd(snapshot.initialMargin)],
-    ["Maintenance margin", formatUsd(snapshot.maintenanceMargin)],
+    [formatCrossLabel("initial margin"), formatUsd(snapshot.initialMargin)],
+    [formatCrossLabel("maintenance margin"), formatUsd(snapshot.maintenanceMargin)],
     ["Maker, taker fee", `${makerFeePpm / 10_000}%, ${takerFeePpm / 10_000}%`],
   ];
   if (selectedMarket.feeTiers.length > 0) facts.push(["14-day volume", formatUsd(snapshot.rollingVolume)]);
   // It decides the liquidation of the cross positions, and is the equity unless a position is isolated.
-  if (positions.some(({ mode }) => mode === "isolated")) facts.push(["Cross equity", formatUsd(snapshot.crossEquity)]);
+  if (hasIsolatedPosition) facts.push(["Cross equity", formatUsd(snapshot.crossEquity)]);
   setContent("account", createSpan("muted", opening), createFacts(facts));
 }
 
-type OrderRow = { terms: OrderTerms; filledSize: bigint; state?: OrderRecord["state"]; parameters: MarketParameters };
+type OrderRow = Pick<OrderRecord, "terms" | "filledSize" | "forcedType"> & {
+  state?: OrderRecord["state"];
+  parameters: MarketParameters;
+};
 
-function formatType({ terms, parameters }: OrderRow): string {
+function formatType({ terms, parameters, forcedType }: OrderRow): string {
+  if (forcedType) return "Forced close";
   const trigger = terms.triggerPrice === 0n ? "" : ` at ${formatPrice(terms.triggerPrice, parameters)}`;
   return figures.formatOrderType(terms) + trigger + figures.formatOptions(terms, parameters);
 }
@@ -169,16 +176,20 @@ export class OpenOrders {
     setContent("open-label", `Open orders (${count})`);
   }
 
-  /** While the pointer is over the table, no row moves: an ended order stays, and a new one goes last. */
+  /** While the pointer is over the table, or just after a tap, no row moves: an ended order stays, and a new one goes last. */
   renderTable(): void {
     const { snapshot, record, submissions } = this.session;
     const indexRows = (rows: OrderRow[]) => new Map(rows.map((row) => [row.terms.clientOrderId, row]));
-    const open = snapshot?.openOrders.map(({ order, filledSize }) => ({ terms: order, filledSize })) ?? [];
+    // The chain lists the remaining size.
+    const open = (snapshot?.openOrders ?? []).map(({ order, filledSize }) => ({
+      terms: { ...order, size: order.size + filledSize },
+      filledSize,
+    }));
     const pending = record.orders.filter(isPending);
     const current = indexRows(
       addParameters(this.session, [...open, ...pending].toReversed(), ({ terms }) => terms.market),
     );
-    const heldRows = isHovered("#activity td") ? this.rows : [];
+    const heldRows = isHovered("#activity td") || isRepeatPossible() ? this.rows : [];
     this.rows = [...indexRows([...heldRows, ...current.values()]).values()].slice(0, maxRowCount);
     const cancelledIds = [...submissions].map(
       ({ operation }) => operation.kind === "cancelOrder" && operation.clientOrderId,
@@ -190,11 +201,14 @@ export class OpenOrders {
     };
     const isListedAsPending = ({ terms }: OrderRow) =>
       pending.some((order) => order.terms.clientOrderId === terms.clientOrderId);
-    const columns: Column<OrderRow>[] = [
-      ["", createControl, "control"],
-      ...termColumns,
-      ["Status", (row) => (isListedAsPending(row) ? createSpan("badge warning", "No outcome yet") : "")],
-    ];
+    const createRowStatus = (row: OrderRow) => {
+      const { clientOrderId, type, trigger, timeInForce } = row.terms;
+      if (isListedAsPending(row)) return createSpan("badge warning", "No outcome yet");
+      // Only a fired order stays open without a trigger although it cannot rest.
+      const isWaiting = trigger === "none" && (type === "market" || timeInForce === "ioc");
+      return isWaiting && current.has(clientOrderId) ? createTriggeredBadge() : "";
+    };
+    const columns: Column<OrderRow>[] = [["", createControl, "control"], ...termColumns, ["Status", createRowStatus]];
     setContent("activity-note", current.size > maxRowCount ? `${maxRowCount} of ${current.size}` : "");
     setTable("activity", columns, this.rows, snapshot ? "No open orders." : unreadText);
   }

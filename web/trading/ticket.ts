@@ -11,6 +11,7 @@ import { getChoice, getValue, readCount, readSignedCount, setFieldUsed } from ".
 import * as figures from "./figures.js";
 import type { Market, OrderTerms, Position } from "./figures.js";
 import { listUnconfirmedActions } from "./outcomes.js";
+import { acceptClick } from "./repeated_clicks.js";
 import { SubmissionLine } from "./submission_line.js";
 
 const percentPerBasisPoint = { mantissa: 1n, scale: 2 };
@@ -69,9 +70,7 @@ export class Ticket {
       this.render();
     });
     onSubmit("ticket", () => this.placeOrder());
-    onAction("cancel", ({ market, id }, { detail: clickCount }) => {
-      if (clickCount <= 1) this.cancelOrder(Number(market), BigInt(id));
-    });
+    onAction("cancel", ({ market, id }, event) => this.cancelOrder(Number(market), BigInt(id), event));
   }
 
   private get market(): Market {
@@ -118,8 +117,9 @@ export class Ticket {
     this.renderEstimate();
 
     const state = figures.getMarketState(this.market);
-    getElement("market-restriction").hidden = !(state in marketRestrictions);
-    setContent("market-restriction", marketRestrictions[state] ?? "");
+    const restriction = this.describeRestriction();
+    getElement("market-restriction").hidden = restriction === "";
+    setContent("market-restriction", restriction);
     const takesOrders = this.session.isLive && state !== "paused" && state !== "settled";
     const asset = figures.getBaseAsset(this.market.parameters);
     setContent("size-label", `Size, ${asset}`);
@@ -133,7 +133,29 @@ export class Ticket {
     setContent("additional-label", `In addition to ${earlierOrders} at the top of the page`);
     getInput("additional-order").checked = earlier.length > 0 && isConfirmed;
     getInput("submit-order").disabled = !takesOrders || this.orderLine.isSending || !isConfirmed;
+    if (this.isOrderOutdated()) this.orderLine.submission = undefined;
     this.shownLine.render();
+  }
+
+  /** Whether the exchange has closed a position in the last order's market since that order ended. */
+  private isOrderOutdated(): boolean {
+    const { record } = this.session;
+    const order = findOrder(record, this.orderLine.submission?.action?.clientOrderId);
+    const forcedClose = record.orders.findLast((row) => row.forcedType && row.terms.market === order?.terms.market);
+    return order?.state === "filled" && forcedClose !== undefined && forcedClose.timeMs >= order.timeMs;
+  }
+
+  private describeRestriction(): string {
+    const { markets, snapshot } = this.session;
+    const state = figures.getMarketState(this.market);
+    if (state in marketRestrictions) return marketRestrictions[state];
+    for (const { market: id, size, mode } of snapshot?.positions ?? []) {
+      const market = markets.at(id);
+      if (size === 0n || mode !== "cross" || !(market?.state === "paused" || market?.isMarkStale)) continue;
+      const cause = market.state === "paused" ? "is paused" : "has a late price";
+      return `${market.parameters.name} ${cause}. Your position there holds equity, which backs no new order.`;
+    }
+    return "";
   }
 
   private renderReduceOnly(hasTrigger: boolean): void {
@@ -212,23 +234,30 @@ export class Ticket {
     });
   }
 
-  private cancelOrder(market: number, clientOrderId: bigint): void {
+  private cancelOrder(market: number, clientOrderId: bigint, event: MouseEvent): void {
+    if (event.detail > 1) return;
+    this.shownLine = this.cancelLine;
+    if (!acceptClick(String(clientOrderId), event)) {
+      this.cancelLine.showError("The rows had just moved, so that click cancelled nothing.");
+      return;
+    }
     const terms = this.session.snapshot?.openOrders.find(({ order }) => order.clientOrderId === clientOrderId)?.order;
     const name = terms ? ` (${figures.formatTerms(terms, this.session.markets[market].parameters)})` : "";
     for (const action of this.session.record.actions) {
       if (action.kind === "cancelOrder" && action.clientOrderId === clientOrderId && action.outcome)
         action.hasNotice = false;
     }
-    this.shownLine = this.cancelLine;
     this.cancelLine.submit(() => [{ kind: "cancelOrder", market, clientOrderId }, `The cancel of your order${name}`]);
   }
 
-  /** An empty size keeps a second click from repeating an order that took effect. */
+  /** The size becomes empty, or what is left of a close, so that a second click repeats nothing that took effect. */
   private resetFieldsAfterOrder(): void {
     const order = this.typedOrderId === undefined ? undefined : findOrder(this.session.record, this.typedOrderId);
     if (order === undefined || isPending(order)) return;
     this.typedOrderId = undefined;
     const isUnfinishedClose = order.terms.reduceOnly && order.state === "cancelled" && order.reason !== "reduce_only";
+    if (isUnfinishedClose)
+      getInput("size").value = formatUnits(order.terms.size - order.filledSize, this.market.parameters.lot);
     if (isUnfinishedClose || order.state === "refused" || order.state === "dropped") return;
     this.hasChosenReduceOnly = false;
     for (const id of ["size", "take-profit", "stop-loss", "expiry"]) getInput(id).value = "";

@@ -1,4 +1,5 @@
 // Deposits and withdrawals, and the progress of each.
+import { parseAccountId } from "@tuvalo/sdk";
 import { hexToBytes, isAddress, isAddressEqual, pad, zeroAddress } from "viem";
 
 import {
@@ -14,21 +15,25 @@ import {
 import type { Column } from "../common/dom.js";
 import { formatDateTime, formatName } from "../common/format.js";
 import { maxSubAccountIndex } from "./account_keys.js";
-import { isInProgress, matchCredits } from "./account_record.js";
+import { isInProgress, isInterrupted, matchCredits } from "./account_record.js";
 import type { Deposit, TransferRecord, Withdrawal } from "./account_record.js";
 import type { AccountSession, PageOperation } from "./account_session.js";
 import { BridgeContract, getRecipient } from "./bridge_contract.js";
 import type { BridgeStatus, WithdrawalReport } from "./bridge_contract.js";
 import { getDialog, getValue, readCount, readInteger, runTask } from "./controls.js";
 import { formatExactUsd } from "./figures.js";
+import type { LinkedWallet } from "./linked_wallet.js";
 import { listUnconfirmedActions } from "./outcomes.js";
 import { SubmissionLine } from "./submission_line.js";
-import { connectWallet, findEvmClient } from "./wallet.js";
+import { describeError } from "./wallet.js";
 import type { EvmClient } from "./wallet.js";
 
 type Progress = [label: string, className: string];
 
+const interruptedText = "waiting for your wallet at the last reload. It gets a row if you confirm it there.";
+
 const depositProgress: Record<Deposit["state"], Progress> = {
+  interrupted: ["Unknown", "muted"],
   signing: ["1 of 4: waiting for your wallet", "warning"],
   sent: ["2 of 4: sent", "warning"],
   missing: ["Not found: check your wallet", "bad"],
@@ -39,8 +44,9 @@ const depositProgress: Record<Deposit["state"], Progress> = {
   untracked: ["Not tracked: see your statement", "muted"],
 };
 
-function describeWithdrawal({ isPaid }: Withdrawal, report: WithdrawalReport | undefined): Progress {
+function describeWithdrawal({ isPaid }: Withdrawal, report: WithdrawalReport | null | undefined): Progress {
   if (isPaid) return ["Paid", "good"];
+  if (report === undefined) return ["Unknown: no bridge has answered", "muted"];
   if (report?.state === "paid") return ["4 of 4: paid, says a bridge, and not yet seen as final", "warning"];
   if (report?.state === "locked") return ["The bridge is locked: it waits for the validators", "bad"];
   if (report?.state === "payable" && report.has_failed_transfer)
@@ -69,6 +75,16 @@ function describeDestination(): string {
   return isUnchecked ? "This address has no capitals, so a typing error cannot be detected. Compare every digit." : "";
 }
 
+function checkAccountId(text: string): string {
+  try {
+    parseAccountId(text);
+    return text;
+  } catch (cause) {
+    const form = 'Enter a sub-account\'s number, or paste the whole account id, which starts with "tuvalo1".';
+    throw new Error(`The recipient is mistyped. ${form}`, { cause });
+  }
+}
+
 function describeReference(row: TransferRecord): string {
   if (row.kind === "withdrawal") return `${row.id.slice(2)} to ${getRecipient(row)}`;
   return row.kind === "deposit" ? (row.transactionHash ?? "") : "";
@@ -78,12 +94,13 @@ export class Transfers {
   private readonly contract: BridgeContract;
   private readonly withdrawalLine: SubmissionLine;
   private readonly transferLine: SubmissionLine;
-  private readonly reports = new WeakMap<Withdrawal, WithdrawalReport>();
+  private readonly reports = new WeakMap<Withdrawal, WithdrawalReport | null | undefined>();
   private status: BridgeStatus | undefined;
   private tokenBalance: bigint | undefined;
 
   constructor(
     private readonly session: AccountSession,
+    private readonly wallet: LinkedWallet,
     private readonly getSubAccount: (index: number) => string,
   ) {
     const { bridge } = session.config;
@@ -95,14 +112,14 @@ export class Transfers {
     onAction("mint", () =>
       runTask("deposit-message", async (report) => {
         report("Confirm the test tokens in your wallet.");
-        await this.contract.mintTestTokens(await connectWallet(bridge));
+        await this.contract.mintTestTokens(await wallet.connect());
         report("Your wallet has received 10,000 test USD, and gas.");
       }),
     );
     onSubmit("deposit-form", () =>
       runTask("deposit-message", async (report) => {
         const amount = readCount("deposit-amount", "amount");
-        await this.contract.sendDeposit(session, await connectWallet(bridge), amount, report);
+        await this.contract.sendDeposit(session, await wallet.connect(), amount, report);
         getInput("deposit-amount").value = "";
         report("");
       }),
@@ -131,7 +148,13 @@ export class Transfers {
   /** The wallet's node and the bridges are asked only while the dialog is open. */
   async updateProgress(): Promise<void> {
     if (!getDialog("transfers").open) return;
-    const client = await findEvmClient(this.session.config.bridge);
+    await this.readProgress().catch((cause: unknown) => {
+      throw new Error(describeError(cause), { cause });
+    });
+  }
+
+  private async readProgress(): Promise<void> {
+    const client = await this.wallet.findClient();
     const pending = this.session.record.transfers.filter(isInProgress);
     await Promise.all([
       this.updateStatus(client),
@@ -148,6 +171,10 @@ export class Transfers {
     const { snapshot, record, isLive } = this.session;
     const formatLimit = (amount: bigint | undefined) =>
       `Amount, USD${amount === undefined ? "" : ` (up to ${formatExactUsd(amount)})`}`;
+    this.wallet.render();
+    // A default value never replaces what the trader has typed.
+    const [field, address] = [getInput("withdrawal-destination"), this.wallet.address ?? ""];
+    if (field.defaultValue !== address) field.defaultValue = address;
     setContent("wallet-balance", formatLimit(this.tokenBalance));
     setContent("withdrawable", formatLimit(snapshot?.withdrawable));
     const restriction = describeRestriction(this.status);
@@ -171,7 +198,11 @@ export class Transfers {
       ["Progress", (row) => this.createProgress(row)],
       ["", (row) => this.createControl(row)],
     ];
-    setTable("transfer-list", columns, record.transfers.toReversed(), "This browser has seen no transfers yet.");
+    const rows = record.transfers.filter((row) => !isInterrupted(row)).toReversed();
+    setTable("transfer-rows", columns, rows, "This browser has seen no transfers yet.");
+    const createNote = ({ amount }: TransferRecord) =>
+      createElement("p", { class: "muted" }, `A deposit of ${formatExactUsd(amount)} USD was ${interruptedText}`);
+    setContent("interrupted-deposits", ...record.transfers.filter(isInterrupted).map(createNote));
   }
 
   private createProgress(row: TransferRecord): HTMLElement {
@@ -209,7 +240,7 @@ export class Transfers {
     const isIndex = /^\d+$/.test(text);
     const recipient = isIndex
       ? this.getSubAccount(readInteger("transfer-recipient", "sub-account", 0, maxSubAccountIndex))
-      : text;
+      : checkAccountId(text);
     const description = `The transfer of ${formatExactUsd(amount)} USD to ${isIndex ? "sub-account " : ""}${text}`;
     return [{ kind: "transfer", amount, recipient }, description];
   }
@@ -231,7 +262,7 @@ export class Transfers {
       (row): row is Withdrawal => row.kind === "withdrawal" && row.id === id,
     );
     const callData = withdrawal && this.reports.get(withdrawal)?.call_data;
-    if (callData) await this.contract.redeemWithdrawal(await connectWallet(this.session.config.bridge), callData);
+    if (callData) await this.contract.redeemWithdrawal(await this.wallet.connect(), callData);
   }
 
   private async updateStatus(client: EvmClient | undefined): Promise<void> {
@@ -240,10 +271,7 @@ export class Transfers {
   }
 
   private async updateWallet(client: EvmClient | undefined): Promise<void> {
-    const address = (await client?.getAddresses())?.at(0);
-    const field = getInput("withdrawal-destination");
-    // A default value never replaces what the trader has typed.
-    if (address !== undefined) field.defaultValue = address;
+    const { address } = this.wallet;
     this.tokenBalance = client && address && (await this.contract.readTokenBalance({ client, address }));
   }
 
@@ -263,7 +291,8 @@ export class Transfers {
 
   private async updateWithdrawal(client: EvmClient | undefined, withdrawal: Withdrawal): Promise<void> {
     const report = await this.contract.fetchReport(withdrawal);
-    if (report !== undefined) this.reports.set(withdrawal, report);
+    // One bridge can lag the others.
+    this.reports.set(withdrawal, report === null ? (this.reports.get(withdrawal) ?? null) : report);
     if (client === undefined || !(await this.contract.isPaid(client, withdrawal))) return;
     withdrawal.isPaid = true;
     this.session.publishChange();

@@ -2,9 +2,11 @@
 import {
   BaseError,
   ChainMismatchError,
+  ContractFunctionRevertedError,
   createWalletClient,
   custom,
   defineChain,
+  InsufficientFundsError,
   publicActions,
   UnauthorizedProviderError,
   UserRejectedRequestError,
@@ -14,7 +16,8 @@ import type { Address, EIP1193Provider } from "viem";
 import { getErrorMessage } from "../common/format.js";
 import type { BridgeConfig } from "./config.js";
 
-const chosenWalletKey = "wallet";
+export const wrongChainText = "The current chain of the wallet is not the bridge's. Switch back, and try again.";
+
 const announcedProviders = new Map<string, EIP1193Provider>();
 
 addEventListener("eip6963:announceProvider", (event) => {
@@ -29,10 +32,6 @@ export function listProviders(): Map<string, EIP1193Provider> {
   return announcedProviders.size > 0 || !ethereum ? announcedProviders : new Map([["browser wallet", ethereum]]);
 }
 
-export function chooseWallet(name: string): void {
-  sessionStorage.setItem(chosenWalletKey, name);
-}
-
 function createChain({ evmChainId, devnetRpcUrl }: BridgeConfig) {
   return defineChain({
     id: evmChainId,
@@ -42,9 +41,8 @@ function createChain({ evmChainId, devnetRpcUrl }: BridgeConfig) {
   });
 }
 
-function createClient(bridge: BridgeConfig) {
-  const providers = listProviders();
-  const provider = providers.get(sessionStorage.getItem(chosenWalletKey) ?? "") ?? providers.values().next().value;
+function createClient(bridge: BridgeConfig, walletName: string) {
+  const provider = listProviders().get(walletName);
   if (provider === undefined) return undefined;
   // A retry could send a transaction twice.
   const transport = custom(provider, { retryCount: 0 });
@@ -65,15 +63,15 @@ export interface Wallet {
   readonly address: Address;
 }
 
-/** Shows no prompt. Returns nothing unless a wallet is on the bridge's chain. */
-export async function findEvmClient(bridge: BridgeConfig): Promise<EvmClient | undefined> {
-  const client = createClient(bridge);
+/** Shows no prompt. Returns nothing unless the wallet is on the bridge's chain. */
+export async function findEvmClient(bridge: BridgeConfig, walletName: string): Promise<EvmClient | undefined> {
+  const client = createClient(bridge, walletName);
   return (await client?.getChainId().catch(() => undefined)) === bridge.evmChainId ? client : undefined;
 }
 
 /** Asks for the wallet's address, and for a switch to the bridge's chain. */
-export async function connectWallet(bridge: BridgeConfig): Promise<Wallet> {
-  const client = createClient(bridge);
+export async function connectWallet(bridge: BridgeConfig, walletName: string): Promise<Wallet> {
+  const client = createClient(bridge, walletName);
   if (client === undefined) throw new Error("This browser has no Ethereum wallet. Install one, and reload the page.");
   const address = (await client.requestAddresses()).at(0);
   if (address === undefined) throw new Error("The wallet has no account.");
@@ -93,8 +91,15 @@ function hasCause(error: unknown, ...errorClasses: (new (...fields: never[]) => 
 export const isUnsentError = (error: unknown): boolean =>
   hasCause(error, UserRejectedRequestError, UnauthorizedProviderError, ChainMismatchError);
 
-/** Leaves out the request's bytes and the library's version. */
+/** In a trader's words, without the library's message. */
 export function describeError(error: unknown): string {
   if (hasCause(error, UserRejectedRequestError)) return "You declined the request in your wallet.";
-  return error instanceof BaseError ? `The wallet failed: ${error.shortMessage}` : getErrorMessage(error);
+  if (hasCause(error, ChainMismatchError)) return wrongChainText;
+  if (hasCause(error, UnauthorizedProviderError)) return "This site has not been authorized for the wallet's address.";
+  if (hasCause(error, InsufficientFundsError)) return "Your wallet has too little to pay for gas.";
+  if (!(error instanceof BaseError)) return getErrorMessage(error);
+  // The library also reports a node's internal error as a revert, but without data.
+  if (error.walk((cause) => cause instanceof ContractFunctionRevertedError && cause.raw !== undefined))
+    return "The contract refused the transaction.";
+  return "The wallet failed, or its network does not answer. Check your wallet.";
 }

@@ -10,6 +10,7 @@ import type { Level } from "./chart.js";
 import { getChoice, getValue } from "./controls.js";
 import { formatOrderType, formatPrice, formatSize, getRestingPrice } from "./figures.js";
 import type { Market } from "./figures.js";
+import type { LinkedWallet } from "./linked_wallet.js";
 import { MarginDialog } from "./margin.js";
 import { initializeNotices, renderNotices } from "./outcomes.js";
 import { StatementView } from "./statement.js";
@@ -36,13 +37,14 @@ export class Workspace {
   /** `getSubAccount` returns the id's text for an index. */
   constructor(
     private readonly session: AccountSession,
+    wallet: LinkedWallet,
     getSubAccount: (index: number) => string,
   ) {
     this.ticket = new Ticket(session);
     this.margin = new MarginDialog(session);
     this.openOrders = new OpenOrders(session);
     this.statement = new StatementView(session);
-    this.transfers = new Transfers(session, getSubAccount);
+    this.transfers = new Transfers(session, wallet, getSubAccount);
   }
 
   start(): void {
@@ -100,10 +102,7 @@ export class Workspace {
     this.transfers.render();
     getElement("workspace").hidden = session.markets.length === 0;
     if (session.markets.length === 0) return;
-    const marketId = Math.max(
-      session.markets.findIndex(({ parameters }) => parameters.name === this.marketName),
-      0,
-    );
+    const marketId = this.resolveMarket();
     this.renderMarkets(marketId);
     this.renderChart(marketId);
     this.ticket.selectMarket(marketId);
@@ -115,6 +114,17 @@ export class Workspace {
     if (tab === "orders") renderRecentOrders(session);
     else if (tab === "open") this.openOrders.renderTable();
     else this.statement.renderTable();
+  }
+
+  /** Returns the id of the market that the link or the trader has named, or else 0 with a notice. */
+  private resolveMarket(): number {
+    const names = this.session.markets.map(({ parameters }) => parameters.name);
+    const id = names.includes(this.marketName)
+      ? names.indexOf(this.marketName)
+      : names.findIndex((name) => name.toUpperCase() === this.marketName.toUpperCase());
+    getElement("link-notice").hidden = id >= 0 || this.marketName === "";
+    setContent("link-notice", `The market in this page's link does not exist. This is ${names[0]} instead.`);
+    return Math.max(id, 0);
   }
 
   private renderStatus(): void {
