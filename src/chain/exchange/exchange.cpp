@@ -64,6 +64,8 @@ Exchange& Exchange::operator=(Exchange other) noexcept {
   return *this;
 }
 
+void Exchange::set_version(protocol::ProtocolVersion version) { state_->set_rules(Rules::from_version(version)); }
+
 AccountIndex Exchange::add_account() { return state_->accounts.add({}); }
 
 Result<MarketId> Exchange::add_market(const protocol::MarketParameters& parameters) {

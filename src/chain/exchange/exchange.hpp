@@ -12,6 +12,7 @@
 
 #include "exchange/limits.hpp"
 #include "protocol/trading.hpp"
+#include "protocol/version.hpp"
 
 namespace tuvalo::exchange {
 
@@ -71,6 +72,10 @@ class Exchange {
   Exchange(Exchange&& other) noexcept;
   Exchange& operator=(Exchange other) noexcept;
   ~Exchange();
+
+  // Selects the rules and the encoding. Call it between blocks. A new exchange has the latest version, and a decoded
+  // one the version of its encoding.
+  void set_version(protocol::ProtocolVersion version);
 
   // Returns the next index, starting at 0.
   AccountIndex add_account();

@@ -243,6 +243,7 @@ void derive_reported_markets(State& state) {
     market.at_report.reset();
     if (!market.is_lagging(state.time_ms)) continue;
     Market reported{.status = market.status, .parameters = market.parameters, .funding_index = market.funding_index};
+    reported.rules = market.rules;
     reported.mark = market.get_report();
     reported.announced_price = market.announced_price;
     reported.holds_notional = market.holds_notional;

@@ -9,6 +9,7 @@
 #include "exchange/arithmetic.hpp"
 #include "exchange/limits.hpp"
 #include "exchange/order_books.hpp"
+#include "exchange/rules.hpp"
 
 namespace tuvalo::exchange {
 
@@ -108,6 +109,7 @@ struct Market {
   // While the mark lags, a copy without accounts whose mark is the report. Reads use it, so that they do not show where
   // a move waits.
   std::shared_ptr<const Market> at_report;
+  Rules rules;  // A copy of `State::rules`, for the functions that get only a market.
 
   void derive_values();
   // Requires that no parameter has changed since derive_values().

@@ -18,12 +18,15 @@ constexpr int steps_per_seed = 1'200;
 
 class Comparison {
  public:
-  Comparison(uint64_t seed, Bug bug, bool has_extensions)
+  // The blocks that begin before `upgrade_step` have protocol version 4.
+  Comparison(uint64_t seed, Bug bug, bool has_extensions, int upgrade_step = 0)
       : source_(seed),
         model_(add_markets(), account_count, bug),
         has_tight_limits_(seed % 2 == 1),
-        has_extensions_(has_extensions) {
+        has_extensions_(has_extensions),
+        upgrade_step_(upgrade_step) {
     for (AccountIndex account = 0; account < account_count; ++account) engine_.add_account();
+    set_version(0);
     engine_.begin_block(height_, time_ms_);
     model_.begin_block(height_, time_ms_);
   }
@@ -51,6 +54,12 @@ class Comparison {
     return parameters;
   }
 
+  void set_version(int step) {
+    version_ = step < upgrade_step_ ? 4 : latest_protocol_version;
+    engine_.set_version(version_);
+    model_.set_version(version_);
+  }
+
   void update_marks() {
     engine_.update_marks();
     model_.update_marks();
@@ -60,7 +69,7 @@ class Comparison {
   Result<> run_step(int step, std::set<std::string>& coverage) {
     const int64_t kind = step < 12 ? 0 : source_.draw(0, 99);
     if (kind < 12) {
-      TUVALO_TRY(kind < 7 && step >= 12 ? advance_block(coverage) : transfer_money(coverage));
+      TUVALO_TRY(kind < 7 && step >= 12 ? advance_block(step, coverage) : transfer_money(coverage));
     } else if (kind < 20 || step < 12 + market_count) {
       const auto market = static_cast<MarketId>(step % market_count);
       const int64_t price = source_.draw_mark(engine_.get_market_status(market).oracle_price.value);
@@ -144,7 +153,7 @@ class Comparison {
                            model_.transfer(account, recipient, withdrawal.value, fee.value), coverage);
   }
 
-  Result<> advance_block(std::set<std::string>& coverage) {
+  Result<> advance_block(int step, std::set<std::string>& coverage) {
     engine_.end_block();
     model_.end_block();
     TUVALO_TRY(compare_events(coverage));
@@ -162,6 +171,7 @@ class Comparison {
     if (source_.draw_chance(2)) time_ms_ += source_.draw(1, 15) * volume_day_ms;
     CascadeLimits limits;
     if (has_tight_limits_) limits = {source_.draw(1, 9), source_.draw(1, 9), source_.draw(8, 40), source_.draw(1, 5)};
+    set_version(step);
     engine_.begin_block(height_, time_ms_, limits);
     model_.begin_block(height_, time_ms_,
                        {limits.discovery_work, limits.review_work, limits.liquidation_work, limits.liquidation_steps});
@@ -284,6 +294,8 @@ class Comparison {
   reference::Model model_;
   bool has_tight_limits_;  // Moves and liquidations then take many blocks.
   bool has_extensions_;    // Maker protection, and pegged, expiring, attached and trailing orders.
+  int upgrade_step_;
+  ProtocolVersion version_ = latest_protocol_version;
   bool are_marks_updated_ = false;
   std::array<reference::Integer, account_count> settled_;
   std::array<std::map<ClientOrderId, OpenOrderView>, account_count> unchanged_orders_;  // No event has named them.
@@ -316,6 +328,15 @@ TEST(Property, EngineAgreesWithModel) {
   expect_all("fill ", get_last_value(FillType{}));
   for (size_t index = 0; index < std::variant_size_v<TradingEvent>; ++index)
     EXPECT_TRUE(coverage.contains(fmt::format("event {}", index))) << index;
+}
+
+TEST(Property, EngineAgreesWithModelInVersion4AndAcrossTheUpgrade) {
+  std::set<std::string> coverage;
+  for (uint64_t seed = 0; seed < get_property_seed_count(150); ++seed) {
+    const int upgrade_step = seed % 3 == 0 ? steps_per_seed : static_cast<int>(seed * 97 % steps_per_seed);
+    const Result<> result = Comparison(seed, Bug::none, /*has_extensions=*/true, upgrade_step).run(coverage);
+    ASSERT_TRUE(result) << "seed " << seed << ", " << result.error().message;
+  }
 }
 
 class PlantedBug : public testing::TestWithParam<int> {};

@@ -9,13 +9,16 @@ namespace tuvalo::exchange {
 struct Rules {
   static constexpr Rules from_version(protocol::ProtocolVersion version) { return {.is_version_5 = version >= 5}; }
 
-  // Only initializes the flags below.
+  // Initializes the flags below, and selects the format of the exchange's state.
   bool is_version_5 = false;
 
   // Validator sets. A validator counts towards an upgrade, or towards a set with its new address, only while it runs.
   bool requires_present_supporters = is_version_5;
 
-  // Trading.
+  // Trading. docs/trading-rules.md describes the rules with every flag set.
+
+  // The cancels of resting orders precede the stops and liquidations of their block's move.
+  bool cancels_precede_mark_move = is_version_5;
 };
 
 }  // namespace tuvalo::exchange

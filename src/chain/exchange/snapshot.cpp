@@ -14,7 +14,8 @@
 namespace tuvalo::exchange {
 namespace {
 
-constexpr uint16_t format_version = 4;
+// Each protocol version has the format of its number.
+uint16_t get_format_version(const Rules& rules) { return rules.is_version_5 ? 5 : 4; }
 
 // No reachable amount comes near these, and no computation on amounts within them overflows.
 constexpr Wide max_stored_money = Wide{1} << 90;
@@ -157,7 +158,8 @@ class StateDecoder {
 
   void decode() {
     decoder_.read(format_);
-    check(is_within(format_, migrated_format_version, format_version),
+    state_.set_rules(Rules::from_version(static_cast<protocol::ProtocolVersion>(format_)));
+    check(is_within(format_, migrated_format_version, get_format_version(state_.rules)),
           "the exchange state has an unknown format version");
     decoder_.read(state_.height, state_.time_ms, state_.premium_time_ms, state_.trigger_sequence);
     if (is_old_format()) {
@@ -188,7 +190,7 @@ class StateDecoder {
   }
 
  private:
-  bool is_old_format() const { return format_ < format_version; }
+  bool is_old_format() const { return format_ <= migrated_format_version; }
 
   bool check(bool condition, const char* cause) {
     if (!condition) decoder_.fail(cause);
@@ -569,8 +571,9 @@ void encode_state(const State& state, const std::function<void(ByteView)>& on_pa
     on_part(bytes);
     bytes.clear();
   };
-  encoder.write(format_version, state.height, state.time_ms, state.premium_time_ms, state.trigger_sequence,
-                state.is_review_behind, state.treasury, static_cast<uint32_t>(state.markets.size()));
+  encoder.write(get_format_version(state.rules), state.height, state.time_ms, state.premium_time_ms,
+                state.trigger_sequence, state.is_review_behind, state.treasury,
+                static_cast<uint32_t>(state.markets.size()));
   for (const Market& market : state.markets) encode_market(encoder, market);
   encoder.write(state.accounts.get_count());
   for (AccountIndex index = 0; index < state.accounts.get_count(); ++index) {

@@ -181,6 +181,7 @@ struct MarkMove {
 };
 
 struct State {
+  Rules rules = Rules::from_version(protocol::latest_protocol_version);  // The format version encodes them.
   uint64_t height = 0;
   uint64_t time_ms = 0;
   uint64_t premium_time_ms = 0;  // Premiums are measured up to this time.
@@ -265,8 +266,15 @@ struct State {
     }
   }
 
+  void set_rules(const Rules& new_rules) {
+    if (std::exchange(rules, new_rules).is_version_5 == new_rules.is_version_5) return;
+    for (Market& market : markets) market.rules = rules;
+    invalidate_valuations();
+  }
+
   // Requires valid parameters.
   void add_market(Market market) {
+    market.rules = rules;
     market.id = static_cast<MarketId>(markets.size());
     market.derive_values();
     market.holds_notional = !market.is_mark_trusted(time_ms);

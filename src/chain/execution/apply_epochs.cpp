@@ -126,6 +126,7 @@ void begin_block(StateData& state, Effects& effects) {
   const Hashed<Block>& block = *effects.block->block;
   TUVALO_ASSERT(block.height == state.cursor.height + 1 && !block.is_epoch_tail);
   state.time_ms = std::max(state.time_ms, block.time_ms);
+  state.exchange.set_version(block.version);
   state.exchange.begin_block(block.height.value, state.time_ms);
   if (block.epoch != state.cursor.epoch) start_epoch(state, block, effects);
   state.cursor.advance(block);

@@ -1,3 +1,4 @@
+#include "exchange/rules.hpp"
 #include "execution/block_actions.hpp"
 #include "protocol/hashed_ids.hpp"
 #include "util/assert.hpp"
@@ -20,7 +21,11 @@ ActionResult to_action_result(const exchange::TradingResult& result) {
 class OrderApplier final : public ActionExecutor {
  public:
   OrderApplier(StateData& state, Effects& effects)
-      : state_(state), exchange_(state.exchange), effects_(effects), height_(state.cursor.height) {}
+      : state_(state),
+        exchange_(state.exchange),
+        effects_(effects),
+        height_(state.cursor.height),
+        rules_(exchange::Rules::from_version(effects.block->block->version)) {}
 
   void credit_deposit(const Deposit& deposit) {
     state_.accounts.hold_deposit(deposit.account, deposit.amount);
@@ -35,9 +40,12 @@ class OrderApplier final : public ActionExecutor {
       effects_.events.reserve(effects_.outcomes.capacity() * 5 / 4);
     }
     effects_.accounts.reserve(block.actions.size() / 4);
+    if (!rules_.cancels_precede_mark_move) exchange_.update_marks();
+    take_events();
+    execute_resting_cancels(state_, block);
+    if (rules_.cancels_precede_mark_move) exchange_.update_marks();
     take_events();
     first_event_index_ = static_cast<uint32_t>(effects_.events.size());
-    execute_resting_cancels(state_, block);
     state_.streams.begin_block(height_);
     ActionPrefetcher prefetcher(state_, block);
     for (size_t index = 0; index < block.bundles.size(); ++index) {
@@ -375,6 +383,7 @@ class OrderApplier final : public ActionExecutor {
   exchange::Exchange& exchange_;
   Effects& effects_;
   Height height_;
+  exchange::Rules rules_;
   uint32_t position_ = 0;                  // of the next outcome
   uint32_t first_event_index_ = 0;         // of the next outcome
   std::vector<PlaceOrder> atomic_orders_;  // A buffer for place_all_or_none().
@@ -388,7 +397,6 @@ void apply_orders(StateData& state, std::span<const Deposit> deposits, std::span
                   Effects& effects) {
   OrderApplier applier(state, effects);
   for (const Deposit& deposit : deposits) applier.credit_deposit(deposit);
-  state.exchange.update_marks();
   applier.apply_bundles(bundles);
   state.exchange.end_block();
   applier.collect_effects();

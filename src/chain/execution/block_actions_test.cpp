@@ -48,6 +48,27 @@ TEST_F(CancelsFirstTest, ACancelPrecedesAnEarlierTakerAndKeepsItsPosition) {
   EXPECT_EQ(chain.find_update(taker.get_account_id())->outcomes.at(0).position, 0);
 }
 
+// Returns the outcome of a cancel in the block whose report bankrupts a short that the cancelled ask could close.
+std::string cancel_in_a_mark_move(ProtocolVersion version) {
+  ExecutedChain chain(make_test_genesis(), version);
+  const crypto::TraderKeys maker = chain.add_trader(0);
+  const crypto::TraderKeys seller = chain.add_trader(1, to_usd(100));
+  const Size size(to_usd(1'000).value / (test_price.value * chain.genesis.markets[0].tick_lot_value));
+  chain.submit(maker, PlaceOrder{1, 0, Side::buy, test_price, size});
+  chain.submit(seller, PlaceOrder{1, 0, Side::sell, test_price, size});
+  EXPECT_EQ(chain.run_order(chain.submit(maker, PlaceOrder{2, 0, Side::sell, test_price, size})), "ok");
+  chain.prices[0] = Price(2 * test_price.value);
+  while (chain.state.get_height().value % 20 != 0) chain.run_block();
+  const std::string outcome = chain.run_order(chain.submit(maker, CancelOrder{2, 0}));
+  EXPECT_THAT(chain.state.get_account_view(seller.get_account_id())->positions, testing::IsEmpty());
+  return outcome;
+}
+
+TEST(CancelsFirst, ACancelPrecedesTheLiquidationsOfItsBlocksMove) {
+  EXPECT_EQ(cancel_in_a_mark_move(4), "unknown_order");
+  EXPECT_EQ(cancel_in_a_mark_move(latest_protocol_version), "ok");
+}
+
 TEST_F(CancelsFirstTest, NeitherACancelOfTheBlocksOwnOrderNorACancelAllMoves) {
   chain.submit(maker, make_quote(2));
   submit_taker();

@@ -46,6 +46,7 @@ Result<> load_genesis(StateData& data, const Genesis& genesis) {
   data.insurance_deposits = genesis.insurance_fund;
   data.bridge.add_inflow(genesis.insurance_fund.value);
   data.bridge.add_inflow(data.operators.staking.get_totals().genesis_stake.value);
+  data.exchange.set_version(data.committee->get_version());
   for (const MarketParameters& market : genesis.markets) {
     const auto added = data.exchange.add_market(market);
     if (!added) return make_error("market {}: {}", data.exchange.get_market_count(), added.error().message);

@@ -21,6 +21,8 @@ class Model {
  public:
   Model(const std::vector<protocol::MarketParameters>& markets, uint32_t account_count, Bug bug = Bug::none);
 
+  // Call it between blocks. A new model has the latest version.
+  void set_version(protocol::ProtocolVersion version) { rules_ = Rules(version); }
   void begin_block(uint64_t height, uint64_t time_ms, const RiskWork& work = {});
   void end_block();
   void add_market(const protocol::MarketParameters& parameters);
@@ -319,6 +321,7 @@ class Model {
   void trim_unbacked_state();
 
   Bug bug_;
+  Rules rules_{protocol::latest_protocol_version};
   Move move_;
   RiskWork work_;
   std::deque<AccountIndex> review_queue_;

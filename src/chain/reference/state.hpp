@@ -8,6 +8,7 @@
 #include <set>
 
 #include "protocol/trading.hpp"
+#include "protocol/version.hpp"
 #include "reference/arithmetic.hpp"
 
 namespace tuvalo::reference {
@@ -29,6 +30,14 @@ TUVALO_NAMED_ENUM(Bug, none, newest_order_first, larger_modify_keeps_priority, f
                   kept_profit_pays_losses, volume_never_expires, liquidation_pays_rebate, no_transfer_hold,
                   protection_caps_no_fill, pegged_order_first, no_peg_limit, attachment_keeps_its_size,
                   trailing_peak_stays)
+
+// What protocol version 5 changed. exchange/rules.hpp describes each flag.
+struct Rules {
+  explicit Rules(protocol::ProtocolVersion protocol_version) : version(protocol_version) {}
+
+  protocol::ProtocolVersion version;
+  bool cancels_precede_mark_move = version >= 5;
+};
 
 struct AccountEvent {
   AccountIndex account = 0;

@@ -245,10 +245,13 @@ Objection BlockReplayer::replay_block(const PublishedResult& result, std::span<c
   model_->begin_block(result.block);
   if (Objection objection = apply_public_result(result.public_result)) return objection;
   if (Objection objection = apply_deposits(updates)) return objection;
-  model_->update_marks();
+  const bool are_cancels_first = reference::Rules(version_).cancels_precede_mark_move;
+  if (!are_cancels_first) model_->update_marks();
   collect_events();
   early_cancel_events_.clear();
   if (version_ > protocol::last_frozen_version) apply_resting_cancels(orders, result.block.time_ms);
+  if (are_cancels_first) model_->update_marks();
+  collect_events();
   while (!orders.empty()) orders = orders.subspan(apply_next_orders(orders, result.block.time_ms));
   model_->end_block();
   collect_events();

@@ -5,6 +5,7 @@
 
 #include "audit/fill_checker.hpp"
 #include "exchange/exchange.hpp"
+#include "exchange/rules.hpp"
 #include "protocol/action.hpp"
 #include "protocol/genesis.hpp"
 #include "storage/storage_testing.hpp"
@@ -70,6 +71,7 @@ class ExchangeChain {
     orders_.clear();
     collected_count_ = 0;
     are_marks_updated_ = false;
+    exchange_.set_version(result_.block.version);
     exchange_.begin_block(result_.get_height(), result_.block.time_ms);
     collect_events();
   }
@@ -114,7 +116,7 @@ class ExchangeChain {
 
   // Applies all of a block's actions but its ladders, the cancels of resting orders first.
   void apply_orders(std::span<const std::pair<TraderIndex, AccountOperation>> orders) {
-    update_marks();
+    if (!exchange::Rules::from_version(result_.block.version).cancels_precede_mark_move) update_marks();
     std::vector<std::optional<TradingEvent>> early_events;
     for (const auto& [trader, operation] : orders) {
       std::optional<TradingEvent>& event = early_events.emplace_back();
@@ -122,6 +124,7 @@ class ExchangeChain {
       if (cancel != nullptr && exchange_.is_resting(trader, *cancel) && exchange_.apply(trader, *cancel))
         event = exchange_.get_events()[collected_count_++].event;
     }
+    update_marks();
     for (size_t index = 0; index < orders.size(); ++index) {
       const auto& [trader, operation] = orders[index];
       early_events[index] ? add_success(trader, operation, *early_events[index]) : apply_order(trader, operation);

@@ -9,7 +9,10 @@ class ReferenceModel final : public ExchangeModel {
  public:
   ReferenceModel(const Genesis& genesis, uint32_t account_count) : model_(genesis.markets, account_count) {}
 
-  void begin_block(const Block& block) override { model_.begin_block(block.height.value, block.time_ms); }
+  void begin_block(const Block& block) override {
+    model_.set_version(block.version);
+    model_.begin_block(block.height.value, block.time_ms);
+  }
   void update_marks() override { model_.update_marks(); }
   void end_block() override { model_.end_block(); }
   void take_collected_fees() override { model_.take_collected_fees(); }

@@ -27,6 +27,7 @@ class UpgradeModel final : public audit::ExchangeModel {
         old_exchange->set_version(last_frozen_version);
         exchange_ = decode_trusted<exchange::Exchange>(encode(*old_exchange)).value();
       }
+      std::get<exchange::Exchange>(exchange_).set_version(block.version);
       std::get<exchange::Exchange>(exchange_).begin_block(block.height.value, block.time_ms);
     }
     take_events();
