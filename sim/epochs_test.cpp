@@ -27,6 +27,25 @@ TEST_F(Epochs, ChainSurvivesALostDiskWhileANewcomerIsDown) {
   expect_clean_history();
 }
 
+TEST_F(Epochs, ValidatorsThatHaveNotMovedToTheirAddressesInForceReconnect) {
+  start();
+  Operators operators(*cluster);
+  for (const protocol::ValidatorIndex index : {0, 1, 2}) {
+    protocol::ValidatorDescriptor descriptor = make_descriptor(index);
+    descriptor.addresses.peer = fmt::format("unused-{}:{}", index, peer_port);
+    descriptor.addresses.sync = fmt::format("unused-{}:{}", index, sync_port);
+    operators.enqueue(index, protocol::UpdateDescriptor{descriptor});
+    ASSERT_TRUE(wait_until(
+        [&] { return cluster->checker.get_epoch_info().validators[index].addresses == descriptor.addresses; }));
+  }
+  ASSERT_TRUE(wait_for_epochs(1));
+  for (const HostId host : {0, 1}) cluster->kill(get_host(host));
+  cluster->start_all();
+  ASSERT_TRUE(wait_until_all_vote());
+  ASSERT_TRUE(wait_for_epochs(1));
+  expect_clean_history();
+}
+
 // The parameters are the time since the join, and whether the peer stays down or returns with an empty disk.
 class Join : public ClusterTest, public testing::WithParamInterface<std::tuple<int, bool>> {};
 

@@ -15,6 +15,7 @@ swapped for an empty directory three times, and kills of all validators. No file
 
 **Cost.** Two more segments are read per group, without checking their signatures.
 
-**What remains.** A validator that has pruned nothing cannot tell a mount point from a new archive, and fills it.
+**What remains.** A validator that has pruned nothing cannot tell a mount point from a new archive, and fills it. A file that an archive loses after its last check is noticed only by `archive verify`;
+`ArchiverTest.KnownIssueA2AFileThatIsLostAfterItsLastCheckRaisesNoError` shows that.
 
 **Tests.** `ArchiverTest.PrunesNothingIntoAnArchiveThatLacksThePrunedHeights` and `UploadsAgainWhatADirectoryHasLostWithinTheRetention`.

@@ -173,8 +173,17 @@ void PublicApi::handle_request(net::HttpRequest request, std::shared_ptr<net::Ht
     --pending_count_;
     return responder->reply(make_error_response(503, "too many requests are waiting; retry later"));
   }
-  sources_.pool.post([this, request = std::move(request), responder = std::move(responder)] {
-    responder->reply(answer_request(request));
+  post_request(std::move(request), std::move(responder), sources_.store_runner != nullptr);
+}
+
+void PublicApi::post_request(net::HttpRequest request, std::shared_ptr<net::HttpResponder> responder,
+                             bool may_wait_for_store) {
+  sources_.pool.post([this, may_wait_for_store, request = std::move(request), responder = std::move(responder)] {
+    const Height stored_height(sources_.results.get_heights(storage::ResultPart::certificate).get_last().value_or(0));
+    net::HttpResponse response = answer_request(request);
+    if (may_wait_for_store && response.status == 404 && stored_height < sources_.get_tip().finalized_height)
+      return sources_.store_runner->post([this, request, responder] { post_request(request, responder, false); });
+    responder->reply(std::move(response));
     --pending_count_;
   });
 }
@@ -212,12 +221,14 @@ HttpResult PublicApi::get_block_json(const net::HttpRequest& request) const {
   const bool is_outputs = path_suffix.ends_with(outputs_suffix);
   if (is_outputs) path_suffix.remove_suffix(outputs_suffix.size());
   const Height height(TUVALO_TRY(parse_integer("the height", path_suffix)));
+  const Height tip_height = sources_.get_tip().finalized_height;
   const auto result =
       height == Height(0) ? make_genesis_result(chain_id_) : read_published_result(sources_.results, height);
   if (!result) TUVALO_TRY(check_not_pruned(height));
-  if (has_error(result, storage::ErrorKind::missing) || height > sources_.get_tip().finalized_height) {
-    return tl::unexpected(HttpError(404, fmt::format("block {} is not final here", height)));
-  }
+  if (height > tip_height) return tl::unexpected(HttpError(404, fmt::format("block {} is not final here", height)));
+  if (has_error(result, storage::ErrorKind::missing))
+    return tl::unexpected(
+        HttpError(404, fmt::format("block {} is final, but this node lacks it; ask another node", height)));
   if (!result) return tl::unexpected(result.error());
   return make_json_response(is_outputs ? describe_outputs(*result) : describe_block(*result));
 }

@@ -20,10 +20,11 @@ struct PublicApiSources {
   const protocol::Genesis& genesis;
   const storage::ResultStore& results;
   const storage::BatchLog& log;
-  // Called from any thread. Its height must be readable in `results`.
+  // Called from any thread. Its height must be readable in `results`, or become so on `store_runner`.
   std::function<ChainTip()> get_tip;
   WorkerPool& pool;
   std::vector<std::string> archive_urls{};  // named in replies to requests for pruned heights
+  TaskRunner* store_runner = nullptr;       // a request for an absent height is answered again behind its tasks
 };
 
 // Converts to a JSON reply.
@@ -77,6 +78,7 @@ class PublicApi {
     Handler handler;
   };
 
+  void post_request(net::HttpRequest request, std::shared_ptr<net::HttpResponder> responder, bool may_wait_for_store);
   HttpResult route_request(const net::HttpRequest& request) const;
   HttpResult get_block_json(const net::HttpRequest& request) const;
   // Adds an endpoint whose parameter "from" is a height.

@@ -59,6 +59,32 @@ TEST(PublicApi, ErrorsNameTheirCauseAndCarryTheTip) {
   get_json(chain, "/v1/blocks/1", 405, "DELETE");
 }
 
+TEST(PublicApi, AReportedHeightIsServedOnceItsPendingWriteHasRun) {
+  struct QueuedRunner : TaskRunner {
+    void post(Task task) override { tasks.push_back(std::move(task)); }
+    void post_after(Duration /*delay*/, Task task) override { post(std::move(task)); }
+    std::vector<Task> tasks;
+  } store_runner;
+  struct Responder : net::HttpResponder {
+    void reply(net::HttpResponse response) override { statuses.push_back(response.status); }
+    bool is_websocket_upgrade() const override { return false; }
+    void accept_websocket(net::WebSocketHandlers /*handlers*/) override { FAIL(); }
+    void post(Task task) override { task(); }
+    std::vector<unsigned> statuses;
+  };
+  ServedChain chain;
+  const Height tip_height = chain.get_height() + 1;
+  PublicApi api(
+      {chain.genesis, *chain.results, *chain.log, [&] { return ChainTip{tip_height}; }, chain.pool, {}, &store_runner});
+  store_runner.post([&] { chain.add_block({}); });
+  const auto responder = std::make_shared<Responder>();
+  for (const Height height : {tip_height - 1, tip_height, tip_height + 1})
+    api.handle_request(make_request("GET", fmt::format("/v1/blocks/{}", height)), responder);
+  EXPECT_THAT(responder->statuses, testing::ElementsAre(200));
+  for (Task& task : store_runner.tasks) task();
+  EXPECT_THAT(responder->statuses, testing::ElementsAre(200, 200, 404));
+}
+
 TEST(PublicApi, ServesRangesThatVerify) {
   ServedChain chain;
   for (int count = 0; count < 5; ++count) chain.add_block({.bodies = {chain.make_body(2), chain.make_body(1)}});

@@ -1,5 +1,7 @@
 #include "segments/archive_check.hpp"
 
+#include "protocol/signature_checker.hpp"
+
 namespace tuvalo::segments {
 namespace {
 
@@ -9,12 +11,33 @@ using storage::ErrorKind;
 // The archive lacks the segment after the cursor.
 Result<> check_end(const ArchiveCursor& cursor, SegmentArchive& archive) {
   const Height height = cursor.get_last_height() + 1;
-  if (const std::optional<Height> later_height = archive.find_later_segment(height)) {
+  if (const std::optional<Height> later_height = TUVALO_TRY(archive.find_later_segment(height))) {
     return make_error("{} has a gap: it lacks {}, and holds {}", archive.get_name(), format_segment_path(height),
                       format_segment_path(*later_height));
   }
   if (height == Height(1)) return make_error("{} holds no segment", archive.get_name());
   return {};
+}
+
+// An unmounted or emptied source must not pass for one that has nothing new. A source may start or end above the other.
+Result<> check_shared_segment(const ArchiveCursor& cursor, SegmentArchive& source) {
+  for (const Height height : {Height(1), get_first_height(get_group(cursor.get_last_height()))}) {
+    const StorageResult<Segment> segment = source.read_segment(cursor.get_chain_id(), height);
+    if (segment) return {};
+    if (has_error(segment, ErrorKind::fatal)) return tl::unexpected(segment.error());
+  }
+  return make_error("{} holds no segment that starts or ends the copy; is it mounted?", source.get_name());
+}
+
+Result<> check_continuation(const ArchiveCursor& cursor, api::ApiClient& node) {
+  const Height height = cursor.get_last_height() + 1;
+  const auto results = node.get_results(height, 1, false);
+  if (!results || results->empty()) {
+    return make_error("the archive ends at height {}, and {} does not continue it: {}", height - 1, node.get_url(),
+                      results ? "it lacks the next height" : results.error().message);
+  }
+  if (results->front().certificate.header.previous_root == cursor.get_last_root()) return {};
+  return make_error("height {} of {} does not extend the archive", height, node.get_url());
 }
 
 }  // namespace
@@ -66,6 +89,7 @@ Result<uint64_t> copy_archive(ArchiveCursor& cursor, SegmentArchive& source, Seg
         return make_error("{}, and {} lacks it", held.error().message, source.get_name());
       TUVALO_TRY(check_end(cursor, destination));
       const Result<> checked = check_end(cursor, source);
+      if (checked && copied_count == 0) TUVALO_TRY(check_shared_segment(cursor, source));
       if (checked) return copied_count;
       segment = cursor.read_next(source, pool);
       if (!segment) return tl::unexpected(checked.error());
@@ -75,15 +99,25 @@ Result<uint64_t> copy_archive(ArchiveCursor& cursor, SegmentArchive& source, Seg
   }
 }
 
-Result<> check_against_node(const ArchiveCursor& cursor, api::ApiClient& node) {
-  const Height height = cursor.get_last_height() + 1;
-  const auto results = node.get_results(height, 1, false);
-  if (!results || results->empty()) {
-    return make_error("the archive ends at height {}, and {} does not continue it: {}", height - 1, node.get_url(),
-                      results ? "it lacks the next height" : results.error().message);
+Result<> check_against_node(const ArchiveCursor& cursor, api::ApiClient& node, const NodeConnector& connect) {
+  TUVALO_TRY(check_continuation(cursor, node));
+  // Only validators serve /v1/staking. An observer never prunes, so it continues any archive.
+  if (TUVALO_TRY(node.fetch_body("/v1/staking", true))) return {};
+  protocol::CommitteePtr committee = cursor.get_committee();
+  protocol::SignatureChecker checker;
+  while (true) {
+    const auto proofs = TUVALO_TRY(node.get_epoch_proofs(committee->get_epoch() + 1));
+    if (proofs.empty()) break;
+    for (const protocol::EpochProof& proof : proofs)
+      committee = TUVALO_TRY(protocol::verify_epoch_proof(*committee, proof, checker));
   }
-  if (results->front().certificate.header.previous_root == cursor.get_last_root()) return {};
-  return make_error("height {} of {} does not extend the archive", height, node.get_url());
+  Result<> checked;
+  for (const protocol::ValidatorInfo& validator : committee->get_validators()) {
+    api::ApiClient client = connect("http://" + validator.addresses.http);
+    checked = check_continuation(cursor, client);
+    if (checked) return {};
+  }
+  return make_error("no validator continues the archive: {}", checked.error().message);
 }
 
 }  // namespace tuvalo::segments

@@ -16,6 +16,9 @@ class ArchiveCursor {
   // Advances only on success, so another archive can be tried.
   [[nodiscard]] StorageResult<Segment> read_next(SegmentArchive& archive, WorkerPool& pool);
 
+  const protocol::ChainId& get_chain_id() const { return chain_id_; }
+  // That of the last height.
+  const protocol::CommitteePtr& get_committee() const { return committees_.rbegin()->second; }
   protocol::Height get_last_height() const { return last_height_; }
   const protocol::Hash& get_last_root() const { return last_root_; }
 
@@ -31,7 +34,10 @@ class ArchiveCursor {
 // The same for `destination`, whose missing and damaged segments are taken from `source`. Returns their count.
 [[nodiscard]] Result<uint64_t> copy_archive(ArchiveCursor& cursor, SegmentArchive& source, SegmentArchive& destination,
                                             WorkerPool& pool);
-// Fails unless the node's history continues from the cursor's, with no height between them.
-[[nodiscard]] Result<> check_against_node(const ArchiveCursor& cursor, api::ApiClient& node);
+
+using NodeConnector = std::function<api::ApiClient(const std::string& url)>;
+// Fails unless the history of `node`, and of some validator, continues from the cursor's with no height between them.
+[[nodiscard]] Result<> check_against_node(const ArchiveCursor& cursor, api::ApiClient& node,
+                                          const NodeConnector& connect);
 
 }  // namespace tuvalo::segments

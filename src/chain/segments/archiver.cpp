@@ -40,17 +40,20 @@ Archiver::Archiver(protocol::CommitteePtr genesis_committee, const storage::Resu
 }
 
 ArchiverProgress Archiver::get_progress() const {
-  return {get_first_height(archived_group_) - 1, get_first_height(kept_group_), error_count_};
+  return {get_first_height(archived_group_) - 1, get_first_height(kept_group_), get_first_height(needed_group_),
+          error_count_};
 }
 
-bool Archiver::run_step(Height tip) {
+bool Archiver::run_step(Height tip, Height first_held_height) {
   if (targets_.empty()) return false;
   const uint64_t end_group = get_group_before(tip, archive_lag_blocks);
   const uint64_t end_expired_group = std::min(end_group, get_group_before(tip, retention_blocks_));
+  const uint64_t first_held_group = std::min(end_group, get_group(first_held_height));
+  const uint64_t old_error_count = error_count_;
   bool has_advanced = false;
   for (Target& target : targets_) {
     const std::array outcomes{upload_groups(target, end_group), verify_newest_group(target, end_group),
-                              verify_expired_group(target, end_expired_group)};
+                              verify_expired_group(target, end_expired_group, first_held_group)};
     std::string error;
     for (const StorageResult<bool>& outcome : outcomes) {
       has_advanced |= outcome.value_or(false);
@@ -63,6 +66,7 @@ bool Archiver::run_step(Height tip) {
   }
   archived_group_ = std::ranges::min(std::views::transform(targets_, &Target::archived_group));
   kept_group_ = std::ranges::min(std::views::transform(targets_, &Target::kept_group));
+  needed_group_ = error_count_ == old_error_count ? end_expired_group : 0;
   return has_advanced;
 }
 
@@ -100,12 +104,14 @@ StorageResult<bool> Archiver::verify_newest_group(Target& target, uint64_t end_g
   return false;
 }
 
-StorageResult<bool> Archiver::verify_expired_group(Target& target, uint64_t end_group) {
+StorageResult<bool> Archiver::verify_expired_group(Target& target, uint64_t end_expired_group,
+                                                   uint64_t first_held_group) {
   // An archive waits for the slowest, so that each check is recent when its heights are deleted.
-  if (target.kept_group >= end_group || target.kept_group > kept_group_) return false;
-  // Nothing is deleted where nothing is stored, as on a new disk, so the last of such groups stands for all.
-  const uint64_t next_group =
-      std::clamp(find_stored_group(store_, target.kept_group), target.kept_group + 1, end_group);
+  if (target.kept_group > kept_group_) return false;
+  // Groups that no validator holds can be neither lost nor fetched, so the last of them stands for all.
+  const uint64_t end_absent_group = std::min(first_held_group, find_stored_group(store_, target.kept_group));
+  if (target.kept_group >= std::max(end_expired_group, end_absent_group)) return false;
+  const uint64_t next_group = std::max(end_absent_group, target.kept_group + 1);
   TUVALO_TRY(check_lower_groups(target.archive, next_group - 1));
   TUVALO_TRY(verify_group(target.archive, next_group - 1, next_group == target.kept_group + 1));
   target.kept_group = next_group;

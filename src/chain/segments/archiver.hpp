@@ -1,5 +1,6 @@
 // Writes a node's history to its archive directories, and decides what the node may prune. A stored height becomes
 // prunable only after every archive has returned a segment with it that passes verify_segment() and matches the store.
+// So does a height that only peers store, because the node does not fetch what it may prune.
 // The archiver keeps no state on disk, so after a restart it checks again whatever is not yet pruned.
 //
 // run_step() blocks on disks and the network, so it needs a thread of its own. get_progress() is thread-safe.
@@ -14,6 +15,8 @@ namespace tuvalo::segments {
 struct ArchiverProgress {
   protocol::Height archived_height;    // the end of the newest group that every archive has returned
   protocol::Height first_kept_height;  // lower heights may be pruned
+  // Lower heights have passed their retention, and wait only for their check. It is 1 while an archive fails.
+  protocol::Height first_needed_height;
   uint64_t error_count = 0;
 };
 
@@ -23,8 +26,9 @@ class Archiver {
   Archiver(protocol::CommitteePtr genesis_committee, const storage::ResultStore& store,
            std::vector<SegmentArchive> archives, uint64_t retention_blocks);
 
-  // Handles a few groups. `tip` is the newest certified height. Returns whether it advanced, so that more may remain.
-  bool run_step(protocol::Height tip);
+  // Handles a few groups. `tip` is the newest certified height, and no validator holds a result below
+  // `first_held_height`. Returns whether it advanced, so that more may remain.
+  bool run_step(protocol::Height tip, protocol::Height first_held_height = {});
 
   ArchiverProgress get_progress() const;
 
@@ -39,7 +43,7 @@ class Archiver {
 
   StorageResult<bool> upload_groups(Target& target, uint64_t end_group);
   StorageResult<bool> verify_newest_group(Target& target, uint64_t end_group);
-  StorageResult<bool> verify_expired_group(Target& target, uint64_t end_group);
+  StorageResult<bool> verify_expired_group(Target& target, uint64_t end_expired_group, uint64_t first_held_group);
 
   // Fails unless the archive still has its first group and the one below `group`, which an emptied disk has not.
   // A directory is repaired first, if the store holds the group.
@@ -58,6 +62,7 @@ class Archiver {
 
   std::atomic<uint64_t> archived_group_ = 0;
   std::atomic<uint64_t> kept_group_ = 0;
+  std::atomic<uint64_t> needed_group_ = 0;
   std::atomic<uint64_t> error_count_ = 0;
 };
 

@@ -193,13 +193,31 @@ TEST_F(ArchiverTest, AnEmptyDiskSkipsOnlyWhatTheArchiveReaches) {
   for (protocol::Epoch epoch(1); epoch <= chain_.committee->get_epoch(); ++epoch)
     require_value(store->put_epoch_proof(require_value(chain_.results->get_epoch_proof(epoch))));
   require_value(store->put_certificate(require_value(chain_.results->get_certificate(Height(4200)))));
-  const auto find_first_kept = [&](SegmentArchive archive) {
-    Archiver archiver(get_genesis_committee(chain_), *store, {std::move(archive)}, retention_blocks);
-    return run_archiver(archiver, Height(4200)).first_kept_height;
+  const auto run_on_new_disk = [&](SegmentArchive archive, Height first_held_height,
+                                   uint64_t retention = retention_blocks) {
+    Archiver archiver(get_genesis_committee(chain_), *store, {std::move(archive)}, retention);
+    return run_archiver(archiver, Height(4200), first_held_height);
   };
-  EXPECT_EQ(find_first_kept(open_server("/first")), Height(3072));
-  EXPECT_EQ(find_first_kept(open_directory("/first")), Height(3072));
-  EXPECT_EQ(find_first_kept(open_directory("/second")), Height(1));
+  for (const Height first_held_height : {Height(1), Height(3072)}) {
+    EXPECT_EQ(run_on_new_disk(open_server("/first"), first_held_height).first_kept_height, Height(3072));
+    EXPECT_EQ(run_on_new_disk(open_directory("/first"), first_held_height).first_kept_height, Height(3072));
+    EXPECT_EQ(run_on_new_disk(open_directory("/second"), first_held_height).first_kept_height, Height(1));
+  }
+  EXPECT_EQ(run_on_new_disk(open_server("/first"), Height(1)).first_needed_height, Height(3072));
+  EXPECT_EQ(run_on_new_disk(open_server("/first"), Height(2048), 100'000).first_kept_height, Height(2048))
+      << "A20: its retention exceeds that of its peers";
+
+  require_value(disk_.remove_file(get_path("/first", 1024)));
+  const ArchiverProgress progress = run_on_new_disk(open_server("/first"), Height(1024));
+  EXPECT_EQ(progress.first_kept_height, Height(1024)) << "A14: peers hold a group that the archive lacks";
+  EXPECT_EQ(progress.first_needed_height, Height(1));
+}
+
+TEST_F(ArchiverTest, KnownIssueA2AFileThatIsLostAfterItsLastCheckRaisesNoError) {
+  archive_and_prune(chain_, disk_, "/first", 64);
+  require_value(disk_.remove_file(get_path("/first", 1024)));
+  const uint64_t error_count = run({open_directory("/first")}, 64).error_count;
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(error_count, 0) << "A2: the loss is not noticed", "A2: ");
 }
 
 // The store and the archive share a disk, whose syncs fail from each point in turn before it loses power.
@@ -273,18 +291,46 @@ TEST_F(ArchiverTest, CopyFillsAndRepairsADirectory) {
 }
 
 TEST_F(ArchiverTest, ATruncatedArchiveDoesNotReachAPrunedNode) {
+  require_value(chain_.results->sync());
+  const auto observer_disk = chain_.disk.copy_disk();
+  const auto observer_store = require_value(storage::ResultStore::open(*observer_disk, {"/results"}));
+  const api::PublicApi observer_api(
+      {chain_.genesis, *observer_store, *chain_.log, [] { return api::ChainTip{Height(4200)}; }, chain_.pool});
   archive_and_prune(chain_, disk_, "/first", retention_blocks);
-  const auto check = [&] {
+  const auto check = [&](const api::PublicApi& api) {
     SegmentArchive archive = open_directory("/first");
     ArchiveCursor cursor(get_genesis_committee(chain_));
     require_value(verify_archive(cursor, archive, chain_.pool));
-    api::ApiClient node = api::connect_directly(chain_.api);
-    return check_against_node(cursor, node);
+    api::ApiClient node = api::connect_directly(api);
+    const Result<> checked = check_against_node(cursor, node, [&](auto) { return api::connect_directly(chain_.api); });
+    return checked ? "ok" : checked.error().message;
   };
   require_value(disk_.remove_file(get_path("/first", 3072)));
-  EXPECT_TRUE(check());
+  EXPECT_EQ(check(chain_.api), "ok");
+  EXPECT_EQ(check(observer_api), "ok");
   require_value(disk_.remove_file(get_path("/first", 2048)));
-  EXPECT_THAT(check().error().message, HasSubstr("ends at height 2047"));
+  EXPECT_THAT(check(chain_.api), HasSubstr("ends at height 2047"));
+  EXPECT_THAT(check(observer_api), HasSubstr("no validator continues the archive"));
+}
+
+TEST_F(ArchiverTest, NeitherAnErrorNorAGapNorAnAbsentSourceIsTheEndOfAnArchive) {
+  run({open_directory("/first"), open_directory("/second")});
+  SegmentArchive absent_source = open_directory("/unmounted");
+  SegmentArchive destination = open_directory("/second");
+  ArchiveCursor cursor(get_genesis_committee(chain_));
+  const Result<uint64_t> copied = copy_archive(cursor, absent_source, destination, chain_.pool);
+  EXPECT_THAT(copied ? "" : copied.error().message, HasSubstr("/unmounted holds no segment"));
+
+  const std::string first_file(to_text(require_value(disk_.read_file(get_path("/first", 1)))));
+  const auto verify_server = [&](uint64_t later_height, unsigned later_status) {
+    return verify({"http://archive", [&](auto, std::string_view target, auto) -> Result<net::HttpResponse> {
+                     if (target == get_path("", 1)) return net::HttpResponse{200, "", first_file};
+                     return net::HttpResponse{target == get_path("", later_height) ? later_status : 404};
+                   }});
+  };
+  EXPECT_EQ(verify_server(2048, 404), "1023");
+  EXPECT_THAT(verify_server(2048, 503), HasSubstr("status 503"));
+  for (uint64_t group = 2; group <= 65; ++group) EXPECT_THAT(verify_server(group * 1024, 200), HasSubstr("has a gap"));
 }
 
 }  // namespace

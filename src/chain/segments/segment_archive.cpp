@@ -112,19 +112,24 @@ StorageResult<Segment> SegmentArchive::read_segment(const protocol::ChainId& cha
   return segment;
 }
 
-std::optional<Height> SegmentArchive::find_later_segment(Height height) {
+StorageResult<std::optional<Height>> SegmentArchive::find_later_segment(Height height) {
   constexpr uint64_t max_group_distance = uint64_t{1} << 24;
   if (!is_directory()) {
-    for (uint64_t distance = 1; distance <= max_group_distance; distance *= 2) {
+    for (uint64_t distance = 1; distance <= max_group_distance; distance += 1 + distance / 64) {
       const Height first_height = get_first_height(get_group(height) + distance);
-      if (read_file(first_height)) return first_height;
+      const StorageResult<Bytes> file = read_file(first_height);
+      if (file) return first_height;
+      if (!has_error(file, ErrorKind::missing)) return tl::unexpected(file.error());
     }
     return std::nullopt;
   }
   for (uint64_t distance = 0; distance <= max_group_distance;
        distance += heights_per_directory / storage::group_height_count) {
     const Path directory = Path(get_path(get_first_height(get_group(height) + distance))).parent_path();
-    for (const std::string& name : file_system_->list_directory(directory).value_or(std::vector<std::string>())) {
+    StorageResult<std::vector<std::string>> listing = file_system_->list_directory(directory);
+    if (has_error(listing, ErrorKind::missing)) continue;
+    const std::vector<std::string> names = TUVALO_TRY(std::move(listing));
+    for (const std::string& name : names) {
       const std::optional<Height> first_height = parse_segment_path((directory.filename() / name).string());
       if (first_height > height) return first_height;
     }

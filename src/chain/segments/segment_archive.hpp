@@ -27,8 +27,9 @@ class SegmentArchive {
   [[nodiscard]] StorageResult<Segment> read_segment(const protocol::ChainId& chain_id, protocol::Height first_height);
 
   // The first height of some segment above `height`, if one is found. A directory is listed. An HTTP server has no
-  // listing, so the groups at distances 1, 2, 4 and so on are tried.
-  std::optional<protocol::Height> find_later_segment(protocol::Height height);
+  // listing, so the next 64 groups are tried, and later ones in steps of a 64th of their distance. Only an answer that
+  // a file is absent counts as its absence.
+  [[nodiscard]] StorageResult<std::optional<protocol::Height>> find_later_segment(protocol::Height height);
 
   // The rest requires is_directory().
 

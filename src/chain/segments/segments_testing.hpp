@@ -22,8 +22,9 @@ inline protocol::CommitteePtr get_genesis_committee(const api::ServedChain& chai
 }
 
 // Runs until a step makes no progress.
-inline ArchiverProgress run_archiver(Archiver& archiver, protocol::Height tip) {
-  while (archiver.run_step(tip)) continue;
+inline ArchiverProgress run_archiver(Archiver& archiver, protocol::Height tip,
+                                     protocol::Height first_held_height = {}) {
+  while (archiver.run_step(tip, first_held_height)) continue;
   return archiver.get_progress();
 }
 

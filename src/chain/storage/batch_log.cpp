@@ -267,12 +267,17 @@ class BatchLog::State::Recovery {
     const std::vector<uint64_t> segments =
         TUVALO_TRY(list_numbered_files(state_.file_system, state_.options.directory, segment_suffix));
     for (const uint64_t segment : segments) {
-      const FilePtr file = TUVALO_TRY(open_segment(segment));
-      const uint64_t size = TUVALO_TRY(file->get_size());
-      state_.total_bytes += state_.segment_sizes[segment] = size;
       state_.segment = segment;
+      StorageResult<FilePtr> file = open_segment(segment);
+      if (has_error(file, ErrorKind::damaged)) {
+        ++recovered_.lost_record_count;
+        continue;
+      }
+      const uint64_t size = TUVALO_TRY(TUVALO_TRY(std::move(file))->get_size());
+      state_.total_bytes += state_.segment_sizes[segment] = size;
     }
     for (const uint64_t segment : std::views::reverse(segments)) {
+      if (!state_.segment_sizes.contains(segment)) continue;
       const std::optional<Checkpoint> checkpoint = TUVALO_TRY(scan_segment(segment));
       if (!checkpoint) continue;
       for (const auto& [needed_segment, height] : checkpoint->last_heights) state_.mark_needed(needed_segment, height);

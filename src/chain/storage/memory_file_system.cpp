@@ -224,7 +224,7 @@ StorageResult<> MemoryFileSystem::create_directory(const Path& directory) {
 
 StorageResult<std::vector<std::string>> MemoryFileSystem::list_directory(const Path& directory) {
   const std::lock_guard lock(disk_->mutex);
-  const Directory* found = TUVALO_TRY(disk_->find_directory(directory));
+  const Directory* found = TUVALO_TRY(disk_->find_directory(directory, ErrorKind::missing));
   std::vector<std::string> names;
   names.reserve(found->entries.size());
   for (const auto& [name, inode] : found->entries) names.push_back(name);

@@ -15,13 +15,19 @@ tl::unexpected<StorageError> make_system_error(std::string_view action, const Pa
   return make_storage_error(kind, "cannot {} {}: {}", action, path.string(), std::system_category().message(code));
 }
 
+// Disks report an unreadable sector as EIO, and ext4 and XFS a damaged inode or extent tree as EUCLEAN or EBADMSG.
+ErrorKind get_read_error_kind(int code) {
+  if (code == ENOENT) return ErrorKind::missing;
+  return code == EIO || code == EUCLEAN || code == EBADMSG ? ErrorKind::damaged : ErrorKind::fatal;
+}
+
 class PosixFile final : public File, public DirectoryLock {
  public:
   static StorageResult<std::unique_ptr<PosixFile>> open(const Path& path, int flags) {
     const int descriptor = TEMP_FAILURE_RETRY(::open(path.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR));
     if (descriptor >= 0) return std::make_unique<PosixFile>(descriptor, path);
-    const bool is_missing = errno == ENOENT && (flags & (O_CREAT | O_DIRECTORY)) == 0;
-    return make_system_error("open", path, errno, is_missing ? ErrorKind::missing : ErrorKind::fatal);
+    const bool is_for_writing = (flags & (O_CREAT | O_DIRECTORY)) != 0;
+    return make_system_error("open", path, errno, is_for_writing ? ErrorKind::fatal : get_read_error_kind(errno));
   }
 
   PosixFile(int descriptor, Path path) : descriptor_(descriptor), path_(std::move(path)) {}
@@ -34,8 +40,7 @@ class PosixFile final : public File, public DirectoryLock {
   StorageResult<> read(uint64_t offset, MutableByteView output) override {
     while (!output.empty()) {
       const ssize_t count = TEMP_FAILURE_RETRY(::pread(descriptor_, output.data(), output.size(), offset));
-      if (count < 0)
-        return make_system_error("read", path_, errno, errno == EIO ? ErrorKind::damaged : ErrorKind::fatal);
+      if (count < 0) return make_system_error("read", path_, errno, get_read_error_kind(errno));
       if (count == 0) {
         return make_storage_error(ErrorKind::damaged, "{} is damaged: it ends before offset {}", path_.string(),
                                   offset + output.size());
@@ -118,7 +123,9 @@ class PosixFileSystem final : public FileSystem {
       std::error_code type_error;
       if (!entry->is_directory(type_error)) names.push_back(entry->path().filename());
     }
-    if (error) return make_system_error("list", directory, error.value());
+    if (error)
+      return make_system_error("list", directory, error.value(),
+                               error.value() == ENOENT ? ErrorKind::missing : ErrorKind::fatal);
     std::ranges::sort(names);
     return names;
   }
@@ -140,8 +147,13 @@ class PosixFileSystem final : public FileSystem {
   }
 
   void make_public(const Path& path) override {
-    std::error_code ignored;
-    ::chmod(path.c_str(), std::filesystem::is_directory(path, ignored) ? 0755 : 0644);
+    struct stat own{};
+    struct stat parent{};
+    if (::stat(path.c_str(), &own) != 0) return;
+    // Several users share a directory through its group, and each must be able to write to what another has created.
+    const bool is_shared = S_ISDIR(own.st_mode) && ::stat((path / "..").c_str(), &parent) == 0 &&
+                           parent.st_gid == own.st_gid && (parent.st_mode & (S_IWGRP | S_ISVTX)) == S_IWGRP;
+    ::chmod(path.c_str(), own.st_mode | (S_ISDIR(own.st_mode) ? 0755 : 0644) | (is_shared ? S_IWGRP : 0));
   }
 
   StorageResult<std::unique_ptr<DirectoryLock>> lock_directory(const Path& directory) override {

@@ -241,6 +241,21 @@ std::vector<protocol::ResultCertificate> ResultStore::find_unsynced_certificates
   }
 }
 
+StorageResult<> ResultStore::restore_unsynced_heights() {
+  for (uint64_t height = get_heights(ResultPart::certificate).get_last().value_or(0) + 1;; ++height) {
+    std::vector<std::pair<HeightLog*, Bytes>> records;
+    for (const ResultPart part :
+         {ResultPart::block, ResultPart::outputs, ResultPart::updates, ResultPart::certificate}) {
+      HeightLog& log = state_->get_log(part);
+      std::optional<Bytes> record = log.find_unlisted_record(height);
+      if (!record) return {};
+      records.emplace_back(&log, std::move(*record));
+    }
+    // After a failed sync, a record can be readable and yet never reach the disk.
+    for (const auto& [log, record] : records) TUVALO_TRY(log->put_record(height, record));
+  }
+}
+
 StorageResult<> ResultStore::put_outputs(Height height, ByteView public_result,
                                          std::span<const crypto::StealthOutput> outputs) {
   const StoredOutputs stored{{public_result.begin(), public_result.end()}, {outputs.begin(), outputs.end()}};

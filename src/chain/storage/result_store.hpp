@@ -106,6 +106,9 @@ class ResultStore {
   // The intact certificates that follow the last durable one, which a killed process leaves behind.
   std::vector<protocol::ResultCertificate> find_unsynced_certificates() const;
 
+  // Stores again the whole heights that follow the last durable one, which a killed process leaves behind.
+  [[nodiscard]] StorageResult<> restore_unsynced_heights();
+
   [[nodiscard]] StorageResult<> put_outputs(protocol::Height height, ByteView public_result,
                                             std::span<const crypto::StealthOutput> outputs);
   [[nodiscard]] StorageResult<StoredOutputs> get_outputs(protocol::Height height) const;

@@ -23,7 +23,7 @@ ArchiveOptions& add_archive_options(Command& command) {
   auto& options = command.create_state<ArchiveOptions>();
   command.add_option("archive", options.archive, "The archive's directory or URL").require();
   command.add_option("--genesis", options.genesis_file, "The chain's genesis, which is all that is trusted").require();
-  command.add_option("--url", options.url, "A validator or an observer, whose history the archive must reach");
+  command.add_option("--url", options.url, "A validator or an observer; the archive must reach a validator's history");
   return options;
 }
 
@@ -47,7 +47,7 @@ Result<> run_archive_command(const ArchiveOptions& options) {
   }
   if (options.url) {
     api::ApiClient node(*options.url);
-    TUVALO_TRY(segments::check_against_node(cursor, node));
+    TUVALO_TRY(segments::check_against_node(cursor, node, [](const std::string& url) { return api::ApiClient(url); }));
   }
   std::cout << fmt::format("Verified heights 1 to {} of chain {}.\n", cursor.get_last_height(),
                            to_hex(genesis.compute_chain_id()));

@@ -17,25 +17,33 @@ Archive::Archive(Context& context, storage::SafetyFile signed_results_file, Heig
       replayable_heights_(context.results->get_heights(storage::ResultPart::block)) {}
 
 void Archive::store_block(const ExecutedBlockPtr& block, const ResultCertificate& certificate) {
-  ++backlog_block_count_;
+  backlog_.emplace_back(block, certificate);
   if (!block->settler_encoding.empty()) {
     const std::lock_guard lock(history_mutex_);
     snapshot_history_ = decode_trusted<execution::Settler>(block->settler_encoding).value().get_history();
   }
   context_.run_task(
       context_.runners.archive,
-      [this, block, certificate] {
-        return context_.check_write(store_executed_block(context_, *block, certificate)) &&
-               context_.check_write(store_leaves(*block));
-      },
+      [this, block, certificate] { return context_.check_write(write_block(*block, certificate)); },
       [this, header = block->source.block.block](bool is_stored) {
         if (!is_stored) return;
-        --backlog_block_count_;
+        backlog_.pop_front();
         if (header->height > stored_height_) {
           stored_height_ = header->height;
           stored_block_ = header;
         }
       });
+}
+
+StorageResult<> Archive::write_block(const ExecutedBlock& block, const ResultCertificate& certificate) {
+  TUVALO_TRY(store_executed_block(context_, block, certificate));
+  return store_leaves(block);
+}
+
+StorageResult<> Archive::flush() {
+  if (context_.has_failed) return {};
+  for (const auto& [block, certificate] : std::exchange(backlog_, {})) TUVALO_TRY(write_block(*block, certificate));
+  return sync_stores(encode(signed_results_));
 }
 
 StorageResult<> Archive::store_leaves(const ExecutedBlock& block) {
@@ -105,12 +113,16 @@ Height Archive::find_first_needed_height(Height height) const {
   return std::min(std::ranges::min(snapshot_heights), height - std::min(height.value, evidence_block_count));
 }
 
-StorageResult<> Archive::sync_and_prune(const BlockPtr& stored_block, Height snapshot_height,
-                                        const std::optional<Bytes>& signed_results, Height first_kept_height) {
+StorageResult<> Archive::sync_stores(const std::optional<Bytes>& signed_results) {
   if (signed_results) TUVALO_TRY(signed_results_file_.write(*signed_results));
   TUVALO_TRY(context_.log->sync());
   TUVALO_TRY(context_.leaves->sync());
-  TUVALO_TRY(context_.results->sync());
+  return context_.results->sync();
+}
+
+StorageResult<> Archive::sync_and_prune(const BlockPtr& stored_block, Height snapshot_height,
+                                        const std::optional<Bytes>& signed_results, Height first_kept_height) {
+  TUVALO_TRY(sync_stores(signed_results));
   TUVALO_TRY(context_.leaves->prune(first_leaf_height_));
   if (stored_block != nullptr) {
     context_.log->release(*stored_block);

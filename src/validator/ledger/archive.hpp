@@ -1,6 +1,8 @@
 // The ledger's work on the archive runner: storing certified blocks, reading them back for replay, syncing and pruning.
 #pragma once
 
+#include <deque>
+
 #include "ledger/history.hpp"
 #include "ledger/signed_results.hpp"
 #include "storage/safety_file.hpp"
@@ -15,7 +17,7 @@ class Archive {
   void store_block(const ExecutedBlockPtr& block, const protocol::ResultCertificate& certificate);
   void store_certificate(const protocol::ResultCertificate& certificate);
   void store_epoch_proof(const protocol::EpochProof& proof);
-  size_t get_backlog_block_count() const { return backlog_block_count_; }
+  size_t get_backlog_block_count() const { return backlog_.size(); }
   protocol::Height get_stored_height() const { return stored_height_; }
   // See Ledger::get_snapshot_history().
   std::optional<crypto::MerkleAccumulator> get_snapshot_history() const {
@@ -33,8 +35,12 @@ class Archive {
   // Makes everything stored durable, and prunes bodies up to `snapshot_height`. It runs at most once a second unless
   // it is urgent.
   void maintain(protocol::Height snapshot_height, bool is_urgent);
+  // See Ledger::flush_stores().
+  [[nodiscard]] storage::StorageResult<> flush();
 
  private:
+  storage::StorageResult<> write_block(const ExecutedBlock& block, const protocol::ResultCertificate& certificate);
+  storage::StorageResult<> sync_stores(const std::optional<Bytes>& signed_results);
   storage::StorageResult<> store_leaves(const ExecutedBlock& block);
   storage::StorageResult<> sync_and_prune(const protocol::BlockPtr& stored_block, protocol::Height snapshot_height,
                                           const std::optional<Bytes>& signed_results,
@@ -50,7 +56,7 @@ class Archive {
 
   protocol::Height stored_height_;
   protocol::BlockPtr stored_block_;  // the newest, once one above the recovered height is stored
-  size_t backlog_block_count_ = 0;
+  std::deque<std::pair<ExecutedBlockPtr, protocol::ResultCertificate>> backlog_;  // not known to be stored
   RangeSet replayable_heights_;
   bool is_replaying_ = false;
   Instant maintain_at_{};

@@ -42,7 +42,8 @@ void HistoryRepairer::save_lost_gaps() {
 }
 
 void HistoryRepairer::on_tick(const TrustedRoot& newest) {
-  const bool is_due = context_.clock.get_now() >= scan_at_ || (backfill_.is_idle() && has_pass_stored_heights_);
+  const bool is_due =
+      context_.clock.get_now() >= scan_at_ || (backfill_.is_idle() && has_pass_stored_heights_ && !is_throttled_);
   if (is_due && !is_scanning_) scan_store(newest);
   request_missing();
 }
@@ -94,7 +95,9 @@ void HistoryRepairer::on_scanned(const TrustedRoot& newest, Scan scan, bool star
     const bool is_pruned_everywhere = is_lost && gap.part == HistoryPart::updates &&
                                       gap.last < scan.oldest_update_height && !backfill_.has_unconfirmed_reply(gap);
     if (!is_pruned_everywhere) status.missing_block_count += (gap.last - gap.first).value + 1;
-    status.is_backfilling |= !is_lost && gap.last > context_.archived.last_height;
+    if (is_lost && gap.part == HistoryPart::results && gap.first <= context_.results->get_first_result_height())
+      status.first_held_height = gap.last + 1;
+    status.is_backfilling |= !is_lost;
     has_fillable_gap |= !is_lost;
   }
   if (status_.is_backfilling && !status.is_backfilling && status_.missing_block_count > 0 && !has_fillable_gap) {
@@ -122,17 +125,20 @@ void HistoryRepairer::on_reply(ValidatorIndex peer, const HistoryReply& reply) {
 
 void HistoryRepairer::store_history(FetchedHistory fetched) {
   const std::optional<ValidatorIndex> peer = fetched.peer;
-  const bool is_archived = fetched.request.last_height <= context_.archived.last_height;
+  const bool is_expired = fetched.request.part == HistoryPart::results &&
+                          fetched.request.last_height < context_.archived.first_needed_height;
   context_.run_task(
       context_.runners.archive,
       [this, fetched = std::move(fetched), root = pass_root_, committees = context_.committees, keys = keys_] {
         return store_fetched_history(context_, fetched, root, committees, keys, votes_);
       },
-      [this, peer, is_archived](HistoryCheck check) {
+      [this, peer, is_expired](HistoryCheck check) {
         context_.counters.backfilled_height_count += check.stored_height_count;
-        has_pass_stored_heights_ |= check.stored_height_count > 0 && !is_archived;
-        // The rest of an archived gap waits for a later pass while heights that no archive holds are missing.
-        check.is_pruned |= is_archived && status_.is_backfilling && check.stored_height_count > 0;
+        has_pass_stored_heights_ |= check.stored_height_count > 0;
+        // A peer may hold more than fits here, so expired results take one reply per scan while the archives are
+        // checked.
+        is_throttled_ = is_expired && check.stored_height_count > 0;
+        check.is_pruned |= is_throttled_;
         if (peer) backfill_.on_history_checked(*peer, check, context_.clock.get_now());
         request_missing();
       });

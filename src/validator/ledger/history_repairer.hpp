@@ -48,6 +48,7 @@ class HistoryRepairer {
   bool is_scanning_ = false;
   bool is_scan_outdated_ = false;
   bool has_pass_stored_heights_ = false;
+  bool is_throttled_ = false;      // the last reply held results below ArchivedHistory::first_needed_height
   protocol::Height scrub_height_;  // it descends, and starts again from the certified height
 };
 

@@ -82,20 +82,64 @@ TEST_F(HistoryTest, ReplacingEveryDiskInTurnLosesNoResultAndNoRetainedUpdate) {
   }
 }
 
-TEST_F(HistoryTest, ANewDiskIsHealthyBeforeItHoldsTheArchivedHeights) {
-  const Height archived_height(2'300);
+TEST_F(HistoryTest, ANewDiskIsHealthyOnlyOnceItHoldsWhatNoCheckedArchiveDoes) {
   cluster.run_to_height(2'600);
   cluster.filter_message = [](ValidatorIndex, ValidatorIndex, Message& message) {
     return std::holds_alternative<HistoryReply>(message) ? 400ms : 1ms;
   };
   replace_disk(validator);
-  validator.ledger->set_archived_history({.last_height = archived_height});
+  validator.ledger->set_archived_history({.first_needed_height = Height(2'048)});
   const auto get_history = [&] { return validator.ledger->get_status().history; };
-  ASSERT_TRUE(cluster.run_until([&] { return validator.is_current() && !get_history().is_backfilling; }));
-  EXPECT_LE(get_history().update_start_height, archived_height + 1);
-  EXPECT_GT(get_history().start_height, Height(1));
-  ASSERT_TRUE(cluster.run_until([&] { return get_history().missing_block_count == 0; }, 60s));
+  ASSERT_TRUE(cluster.run_until([&] { return validator.is_current() && !get_history().is_backfilling; }, 60s));
+  EXPECT_EQ(get_history().start_height, Height(1));
   EXPECT_EQ(get_history().update_start_height, Height(1));
+  EXPECT_EQ(get_history().missing_block_count, 0);
+  EXPECT_EQ(get_history().first_held_height, Height(0));
+}
+
+TEST_F(HistoryTest, HeightsCountAsHeldUntilEveryMemberHasDeniedThem) {
+  cluster.run_to_height(300);
+  withhold_part(HistoryPart::results, 3);
+  const auto withhold = cluster.filter_message;
+  cluster.filter_message = [&](ValidatorIndex sender, ValidatorIndex recipient, Message& message) {
+    return sender == 2 && std::holds_alternative<HistoryReply>(message) ? std::nullopt
+                                                                        : withhold(sender, recipient, message);
+  };
+  replace_disk(validator);
+  cluster.run_for(10s);
+  EXPECT_EQ(validator.ledger->get_status().history.first_held_height, Height(0));
+  cluster.filter_message = withhold;
+  const auto get_history = [&] { return validator.ledger->get_status().history; };
+  ASSERT_TRUE(cluster.run_until([&] { return !get_history().is_backfilling; }, 120s));
+  EXPECT_GT(get_history().first_held_height, Height(1));
+  EXPECT_EQ(get_history().first_held_height, get_history().start_height);
+}
+
+// The parameter is whether the stop is clean, and a power loss follows it.
+class RestartInHaltTest : public HistoryTest, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(Stops, RestartInHaltTest, testing::Bool());
+
+TEST_P(RestartInHaltTest, KeepsTheCertifiedHeight) {
+  const bool is_clean = GetParam();
+  for (const uint64_t height : {45, 57}) {
+    cluster.run_to_height(height - 1);
+    if (is_clean) validator.archive_runner.delay = 30ms;
+    const auto get_height = [&] { return validator.ledger->get_status().certified_height; };
+    const Height next_height = get_height() + 1;
+    ASSERT_TRUE(cluster.run_until([&] { return get_height() >= next_height; }));
+    cluster.is_halted = true;
+    if (!is_clean) cluster.run_for(10ms);
+    const Height certified_height = get_height();
+    if (is_clean) storage::require_value(validator.ledger->flush_stores());
+    for (TestValidator& each : cluster.validators) each.kill();
+    if (is_clean) validator.disk->lose_power(height);
+    validator.archive_runner.delay = 100us;
+    validator.start();
+    EXPECT_TRUE(validator.ledger->get_result_store().get_certificate(certified_height));
+    EXPECT_TRUE(cluster.run_until([&] { return get_height() >= certified_height; }));
+    for (size_t index = 0; index < 3; ++index) cluster.validators[index].start();
+    cluster.is_halted = false;
+  }
 }
 
 TEST_F(HistoryTest, ArchivedHeightsStayWhileEvidenceCanNeedThem) {

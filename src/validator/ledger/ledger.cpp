@@ -109,6 +109,7 @@ Result<RecoveredLedger> Ledger::open(const Genesis& genesis, LedgerOptions optio
   TUVALO_TRY(check_no_fork_evidence(file_system, options.directory));
   auto results = TUVALO_TRY(storage::ResultStore::open(
       file_system, {options.directory / "results", environment.storage_key, options.heights_per_file}));
+  TUVALO_TRY(results->restore_unsynced_heights());
   auto snapshots =
       TUVALO_TRY(storage::SnapshotStore::open(file_system, options.directory / "snapshots", environment.storage_key));
   Context context{environment,
@@ -208,6 +209,11 @@ void Ledger::read_updates(const AccountId& account, Height after, size_t max_cou
 
 void Ledger::read_update_heights(std::vector<AccountId> accounts, Height height, UpdateHeightsHandler on_read) {
   service_->get_account_reader().read_update_heights(std::move(accounts), height, std::move(on_read));
+}
+
+Result<> Ledger::flush_stores() {
+  TUVALO_TRY(service_->get_archive().flush());
+  return {};
 }
 
 LedgerStatus Ledger::get_status() const { return service_->get_status(); }

@@ -142,6 +142,9 @@ class Ledger {
   void read_update_heights(std::vector<protocol::AccountId> accounts, protocol::Height height,
                            UpdateHeightsHandler on_read);
 
+  // Makes every certified height durable, on the calling thread. Call it only after the runners have stopped.
+  [[nodiscard]] Result<> flush_stores();
+
   LedgerStatus get_status() const;
   const LedgerCounters& get_counters() const;
   // The accumulator over the results up to the last snapshot height that was certified since the start. Thread-safe.

@@ -37,7 +37,7 @@ class LedgerService {
   Context& get_context() { return context_; }
   LogWriter& get_log_writer() { return log_writer_; }
   ForkDetector& get_fork_detector() { return fork_detector_; }
-  const Archive& get_archive() const { return archive_; }
+  Archive& get_archive() { return archive_; }
   HistoryRepairer& get_history_repairer() { return history_repairer_; }
   AccountReader& get_account_reader() { return account_reader_; }
 

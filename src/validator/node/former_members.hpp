@@ -1,10 +1,11 @@
 // The validators that have left the set or are jailed. They stay on the sync mesh, because they may hold the only copy
-// of some history, and because they need the end of their last epoch.
+// of some history, and because they need the end of their last epoch. It also keeps the addresses that validators
+// have had, where a node may still listen.
 #pragma once
 
 #include <map>
 
-#include "protocol/committee.hpp"
+#include "transport/peer_mesh.hpp"
 
 namespace tuvalo::node {
 
@@ -14,7 +15,7 @@ class FormerMembers {
   void update(std::span<const protocol::CommitteePtr> committees, std::span<const protocol::ValidatorInfo> peers) {
     for (; committee_count_ < committees.size(); ++committee_count_) {
       for (const protocol::ValidatorInfo& validator : committees[committee_count_]->get_validators())
-        validators_[validator.index] = validator;
+        add_validator(validator);
     }
     indexes_.clear();
     for (const auto& [index, validator] : validators_) {
@@ -29,6 +30,8 @@ class FormerMembers {
   const std::vector<protocol::ValidatorIndex>& get_indexes() const { return indexes_; }
   bool contains(protocol::ValidatorIndex index) const { return std::ranges::binary_search(indexes_, index); }
 
+  const transport::FormerAddresses& get_former_addresses() const { return former_addresses_; }
+
   // Of any validator that has been in a committee.
   const protocol::ValidatorInfo& get_last_info(protocol::ValidatorIndex index) const { return validators_.at(index); }
 
@@ -41,6 +44,19 @@ class FormerMembers {
   }
 
  private:
+  static constexpr size_t max_former_address_count = 4;
+
+  void add_validator(const protocol::ValidatorInfo& validator) {
+    protocol::ValidatorInfo& last = validators_.try_emplace(validator.index, validator).first->second;
+    if (last.addresses != validator.addresses) {
+      std::vector<protocol::ValidatorAddresses>& addresses = former_addresses_[validator.index];
+      addresses.push_back(last.addresses);
+      if (addresses.size() > max_former_address_count) addresses.erase(addresses.begin());
+    }
+    last = validator;
+  }
+
+  transport::FormerAddresses former_addresses_;
   std::map<protocol::ValidatorIndex, protocol::ValidatorInfo> validators_;  // of all epochs, as last seen
   size_t committee_count_ = 0;
   std::vector<protocol::ValidatorIndex> indexes_;

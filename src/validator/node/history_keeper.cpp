@@ -32,9 +32,10 @@ void HistoryKeeper::run_until_stopped(const std::stop_token& stop_token) {
   while (!stop_token.stop_requested()) {
     disk_forecast_.update(clock_.get_now());
     const uint64_t old_error_count = archiver_.get_progress().error_count;
-    const bool has_advanced = archiver_.run_step(validator_.get_status().finalized_height);
+    const ValidatorStatus status = validator_.get_status();
+    const bool has_advanced = archiver_.run_step(status.finalized_height, status.history.first_held_height);
     const segments::ArchiverProgress progress = archiver_.get_progress();
-    validator_.set_archived_history({progress.archived_height, progress.first_kept_height});
+    validator_.set_archived_history({progress.first_needed_height, progress.first_kept_height});
     const Duration delay = progress.error_count > old_error_count ? failure_interval : idle_interval;
     if (!has_advanced) stop_signal.wait_for(lock, stop_token, delay, [] { return false; });
   }

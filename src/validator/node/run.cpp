@@ -149,7 +149,7 @@ Result<> run_validator(const ValidatorConfig& config) {
   bootstrap_until_shutdown(*validator, config.bootstrap_url, shutdown);
   spdlog::info("stopping");
   runtime.stop();
-  return outcome;
+  return outcome.and_then([&] { return validator->flush_stores(); });
 }
 
 Result<> run_verifier(const VerifierConfig& config) {

@@ -2,6 +2,7 @@
 // so the simulator runs it unchanged.
 #pragma once
 
+#include "api/messages.hpp"
 #include "execution/deposit_attester.hpp"
 #include "execution/settler.hpp"
 #include "execution/state.hpp"
@@ -33,6 +34,8 @@ struct ValidatorStatus {
   bool is_state_current = false;                        // false while a later state is to be expected from peers
   bool is_deposit_queue_lost = false;                   // see DepositFile::is_lost()
   std::optional<protocol::ValidatorIndex> own_index{};  // in the set of `newest_known_epoch`
+  // The newest height that was ever certified here. It exceeds `finalized_height` during a replay.
+  api::ChainTip stored_tip{};
 };
 
 // The references must outlive the validator.
@@ -63,6 +66,9 @@ class Validator {
   // Opens the data directory, binds the ports and starts to run. After a failure the runtime must be stopped too.
   [[nodiscard]] virtual Result<> start() = 0;
 
+  // See Ledger::flush_stores(). Requires a successful start() and a stopped runtime.
+  [[nodiscard]] virtual Result<> flush_stores() = 0;
+
   virtual ValidatorStatus get_status() const = 0;
   virtual void format_metrics(Audience audience, std::function<void(std::string)> on_done) = 0;
   // `read` gets the newest certified state, or null while no state is loaded.
@@ -72,6 +78,8 @@ class Validator {
   // They hold only certified heights.
   virtual const storage::ResultStore& get_result_store() const = 0;
   virtual const storage::BatchLog& get_batch_log() const = 0;
+  // A task that is posted here finds `finalized_height` of each earlier status in the stores.
+  virtual TaskRunner& get_store_runner() = 0;
   // For the simulator, which has one thread: it reads the state of the core loop. Null unless they are in memory.
   virtual protocol::WitnessesPtr find_witnesses(const protocol::Hash& batch_digest) const = 0;
 

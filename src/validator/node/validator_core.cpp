@@ -131,11 +131,16 @@ void ValidatorCore::update_status() {
   if (const protocol::ValidatorInfo* member = find_own_member()) status.own_index = member->index;
   status.is_member = status.own_index.has_value();
   status.is_age_estimated = age.is_estimated;
+  const bool is_replaying = ledger.certified_height < highest_ledger_status_.certified_height;
+  if (!is_replaying) highest_ledger_status_ = ledger;
+  const api::BlockAge tip_age = is_replaying ? compute_certified_block_age(highest_ledger_status_) : age;
+  status.stored_tip = {highest_ledger_status_.certified_height, static_cast<uint64_t>(tip_age.duration / 1ms),
+                       tip_age.is_estimated};
   status.is_quorum_reachable = connectivity == health::Connectivity::quorum;
   // Without a quorum, its own newest state is the best that a validator can have.
   status.is_state_current =
       ledger.is_caught_up || (!status.is_quorum_reachable && clock_.get_now() - started_at_ >= peer_report_timeout &&
-                              ledger.executed_height > protocol::Height(0) &&
+                              ledger.executed_height > protocol::Height(0) && !is_replaying &&
                               ledger.executed_height + max_current_lag_blocks >= ledger.finalized_height);
   status.is_deposit_queue_lost = feeds_->is_deposit_queue_lost();
   status.clock_offset = consensus.get_host_clock_offset();
@@ -177,11 +182,11 @@ void ValidatorCore::update_peers() {
   std::vector<protocol::ValidatorInfo> peers;
   peers.reserve(validators.size());
   for (auto& [index, validator] : validators) peers.push_back(std::move(validator));
-  live_transport_->set_peers(peers);
   is_former_member_ = !find_identity(*committees_.back(), config_.consensus_keys).is_member();
   former_members_.update(committees_, peers);
+  live_transport_->set_peers(peers, former_members_.get_former_addresses());
   former_members_.append_to(peers, lacks_history_);
-  bulk_transport_->set_peers(peers);
+  bulk_transport_->set_peers(peers, former_members_.get_former_addresses());
 }
 
 void ValidatorCore::add_epoch_proof_source(protocol::ValidatorIndex peer) {

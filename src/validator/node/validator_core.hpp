@@ -25,6 +25,7 @@ class ValidatorCore final : public Validator, private ledger::Host {
 
   // Defined in validator_startup.cpp.
   Result<> start() override;
+  Result<> flush_stores() override { return ledger_->flush_stores(); }
 
   // Defined in validator_requests.cpp.
   ValidatorStatus get_status() const override;
@@ -35,6 +36,7 @@ class ValidatorCore final : public Validator, private ledger::Host {
   }
   const storage::ResultStore& get_result_store() const override { return ledger_->get_result_store(); }
   const storage::BatchLog& get_batch_log() const override { return ledger_->get_batch_log(); }
+  TaskRunner& get_store_runner() override { return *archive_; }
   protocol::WitnessesPtr find_witnesses(const protocol::Hash& batch_digest) const override {
     return verification_->get_witnesses().find_witnesses(batch_digest);
   }
@@ -147,6 +149,7 @@ class ValidatorCore final : public Validator, private ledger::Host {
   protocol::CommitteePtr committee_;                // the one that consensus runs in
   size_t announced_epoch_count_ = 0;                // to the ingress
   protocol::Epoch certified_epoch_;
+  ledger::LedgerStatus highest_ledger_status_;  // by `certified_height`, also from before a restart
   // Of a result that was certified while this validator was caught up, but could not show a low age.
   std::optional<Instant> progress_time_;
   Instant backlog_end_time_;  // of the orders that arrived during the latest stall

@@ -11,11 +11,6 @@ namespace {
 
 constexpr size_t max_operator_body_bytes = size_t{16} << 20;
 
-api::ChainTip get_tip(const Validator& validator) {
-  const ValidatorStatus status = validator.get_status();
-  return {status.finalized_height, static_cast<uint64_t>(status.age / 1ms), status.is_age_estimated};
-}
-
 }  // namespace
 
 ValidatorHttp::ValidatorHttp(const ValidatorConfig& config, Validator& validator, WorkerPool& pool,
@@ -23,7 +18,8 @@ ValidatorHttp::ValidatorHttp(const ValidatorConfig& config, Validator& validator
     : config_(config),
       validator_(validator),
       api_({config.genesis, validator.get_result_store(), validator.get_batch_log(),
-            [&validator] { return get_tip(validator); }, pool, segments::get_public_urls(config.archives)}),
+            [&validator] { return validator.get_status().stored_tip; }, pool,
+            segments::get_public_urls(config.archives), &validator.get_store_runner()}),
       state_endpoints_(validator, api_, state_pool),
       format_host_metrics_(std::move(format_host_metrics)) {
   api_.add_route("GET", "/v1/raw/newest-history", {}, [&validator](const auto&) -> api::HttpResult {

@@ -81,7 +81,9 @@ void export_consensus_metrics(Metrics& metrics, const consensus::Counters& count
 ValidatorStatus ValidatorCore::get_status() const {
   const std::lock_guard lock(status_mutex_);
   ValidatorStatus status = status_;
-  status.age += clock_.get_now() - status_time_;
+  const Duration elapsed = clock_.get_now() - status_time_;
+  status.age += elapsed;
+  status.stored_tip.age_ms += elapsed / 1ms;
   status.state = ingress::get_state_at_age(status.state, status.age);
   return status;
 }

@@ -181,9 +181,15 @@ Result<> ValidatorCore::start() {
   const protocol::Block& block = *recovered.finalized_block;
   committee_ = committees_.at(block.epoch.value + (block.payload.next_epoch ? 1 : 0));
   certified_epoch_ = block.epoch;
+  if (ledger_->get_result_store().get_certificate(block.height))
+    highest_ledger_status_ = {
+        .certified_height = block.height, .certified_time_ms = block.time_ms, .certified_epoch = block.epoch};
   if (config_.consensus_keys.size() > 1) TUVALO_TRY(retain_consensus_key());
   spdlog::info("starting at height {} in epoch {}", block.height, committee_->get_epoch());
   TUVALO_TRY(create_services(recovered));
+  const api::BlockAge age = api::compute_block_age({.started_at = started_at_, .block_time_ms = block.time_ms},
+                                                   started_at_, clock_.get_wall_time_ms());
+  status_.stored_tip = {highest_ledger_status_.certified_height, static_cast<uint64_t>(age.duration / 1ms), true};
 
   // No peer is admitted and no trader is served before this task.
   core_.post([this] {

@@ -108,25 +108,37 @@ void PeerMesh::set_key(Peer& peer, const protocol::PublicKey& key) {
 void PeerMesh::dial(Peer& peer) {
   peer.skipped_dial_count = 0;
   if (!peer.address) return;
+  dial_address(peer, *peer.address, true);
+  const auto former = former_addresses_.find(peer.index);
+  if (former == former_addresses_.end() || former->second.empty() || peer.silence <= second_dialler_delay) return;
+  const protocol::ValidatorAddresses& addresses = former->second[peer.former_dial_count++ % former->second.size()];
+  const Result<net::Address> address = net::parse_address(addresses.*options_.address_field);
+  if (address && *address != *peer.address) dial_address(peer, *address, false);
+}
+
+void PeerMesh::dial_address(Peer& peer, const net::Address& address, bool is_in_force) {
   ++open_dial_count_;
   const auto findings = std::make_shared<DialFindings>();
-  loop_.get_network().connect(
-      {*peer.address, make_server_check(peer, findings), options_.issuer->get_identity(), peer_connection_limits,
-       dial_timeout},
-      [this, &peer, findings, key = peer.key, start_time = clock_.get_now()](Result<net::ConnectionPtr> dialled) {
-        --open_dial_count_;
-        if (findings->is_later_epoch_suspected) options_.on_later_epoch_suspected(peer.index);
-        if (!dialled && findings->is_refused) return log_refusal(peer, dialled.error().message);
-        if (!dialled) return spdlog::debug("cannot reach validator {}: {}", peer.index, dialled.error().message);
-        if (start_time >= peer.dial_time) {
-          peer.dial_time = start_time;
-          peer.dial_duration = clock_.get_now() - start_time;
-        }
-        if (!peer.is_member || peer.key != key || peer.connection) return;
-        start_reading(peer, *dialled);
-        set_connection(peer, *dialled);
-        peer.connection->send(make_greeting(peer, false));
-      });
+  loop_.get_network().connect({address, make_server_check(peer, findings), options_.issuer->get_identity(),
+                               peer_connection_limits, dial_timeout},
+                              [this, &peer, findings, is_in_force, key = peer.key,
+                               start_time = clock_.get_now()](Result<net::ConnectionPtr> dialled) {
+                                --open_dial_count_;
+                                if (!dialled && !is_in_force) return;
+                                if (findings->is_later_epoch_suspected) options_.on_later_epoch_suspected(peer.index);
+                                if (!dialled && findings->is_refused) return log_refusal(peer, dialled.error().message);
+                                if (!dialled)
+                                  return spdlog::debug("cannot reach validator {}: {}", peer.index,
+                                                       dialled.error().message);
+                                if (start_time >= peer.dial_time) {
+                                  peer.dial_time = start_time;
+                                  peer.dial_duration = clock_.get_now() - start_time;
+                                }
+                                if (!peer.is_member || peer.key != key || peer.connection) return;
+                                start_reading(peer, *dialled);
+                                set_connection(peer, *dialled);
+                                peer.connection->send(make_greeting(peer, false));
+                              });
 }
 
 // A member may name another's address. The handshake must then fail, or it would displace that validator's connection.

@@ -28,6 +28,8 @@ struct ProcessId {
   TUVALO_FIELDS(location, start_nonce)
 };
 
+using FormerAddresses = std::map<protocol::ValidatorIndex, std::vector<protocol::ValidatorAddresses>>;
+
 struct MeshOptions {
   net::Address listen_address;
   std::shared_ptr<net::IdentityIssuer> issuer;
@@ -78,6 +80,8 @@ class PeerMesh {
   void accept(protocol::ValidatorIndex index, const protocol::PublicKey& key, const net::ConnectionPtr& connection);
   // This validator may be among them. The mesh connects to those whose index is `shard` modulo `shard_count`.
   void set_peers(const std::vector<protocol::ValidatorInfo>& validators, size_t shard = 0, size_t shard_count = 1);
+  // An address changes on the chain before its node moves, so these are dialled too while a peer does not answer.
+  void set_former_addresses(FormerAddresses addresses) { former_addresses_ = std::move(addresses); }
 
   void send(std::span<const protocol::ValidatorIndex> recipients, const net::SharedFrame& frame, bool is_deferrable);
   void broadcast(const net::SharedFrame& frame, bool is_deferrable);
@@ -109,8 +113,9 @@ class PeerMesh {
     Backlog backlog;
     Instant dial_time = Instant::min();  // the latest start of a successful attempt
     Duration dial_duration{};            // of that attempt: two round trips
-    size_t skipped_dial_count = 0;       // since the last attempt
-    Instant packet_time;                 // of the last one sent
+    size_t former_dial_count = 0;
+    size_t skipped_dial_count = 0;  // since the last attempt
+    Instant packet_time;            // of the last one sent
     FrameCharge::Total charged_byte_count = std::make_shared<std::atomic<size_t>>();
     bool is_unconfirmed = false;  // no greeting with a common protocol version has arrived yet
     bool is_paused = false;
@@ -127,6 +132,7 @@ class PeerMesh {
 
   void set_key(Peer& peer, const protocol::PublicKey& key);
   void dial(Peer& peer);
+  void dial_address(Peer& peer, const net::Address& address, bool is_in_force);
   net::CertificateCheck make_server_check(const Peer& peer, std::shared_ptr<DialFindings> findings) const;
   void log_refusal(Peer& peer, std::string_view cause);
   void start_reading(Peer& peer, const net::ConnectionPtr& connection);
@@ -147,6 +153,7 @@ class PeerMesh {
   const Clock& clock_;
   MeshOptions options_;
   FrameHandler on_frame_;
+  FormerAddresses former_addresses_;
   // Entries are never erased, because handlers refer to them.
   std::map<protocol::ValidatorIndex, Peer> peers_;
   std::shared_ptr<const std::set<protocol::PublicKey>> validator_keys_;  // of every shard

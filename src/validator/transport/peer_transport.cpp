@@ -48,10 +48,13 @@ void PeerTransport::on_accept(net::ConnectionPtr connection) {
                                  std::bind_front(&PeerMesh::accept, &*shard.mesh, index, accepted_key_));
 }
 
-void PeerTransport::set_peers(const std::vector<protocol::ValidatorInfo>& validators) {
+void PeerTransport::set_peers(const std::vector<protocol::ValidatorInfo>& validators,
+                              const FormerAddresses& former_addresses) {
   for (size_t index = 0; index < shards_.size(); ++index) {
-    shards_[index].loop.post(
-        [this, index, validators] { shards_[index].mesh->set_peers(validators, index, shards_.size()); });
+    shards_[index].loop.post([this, index, validators, former_addresses] {
+      shards_[index].mesh->set_former_addresses(former_addresses);
+      shards_[index].mesh->set_peers(validators, index, shards_.size());
+    });
   }
   shards_.front().loop.post([this, validators] {
     peer_indexes_.clear();

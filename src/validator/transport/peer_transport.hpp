@@ -38,7 +38,7 @@ class PeerTransport {
 
   [[nodiscard]] Result<> start();
   // If several of `validators` have one key, it names the first.
-  void set_peers(const std::vector<protocol::ValidatorInfo>& validators);
+  void set_peers(const std::vector<protocol::ValidatorInfo>& validators, const FormerAddresses& former_addresses);
 
   void send(const std::vector<protocol::ValidatorIndex>& recipients, PeerMessage message, bool is_deferrable = false);
   void broadcast(PeerMessage message, bool is_deferrable = false);
