@@ -11,30 +11,27 @@ bool PriceAgreement::is_in_agreement(const PriceSample& sample, double usd) cons
 }
 
 void PriceAgreement::record_samples(std::span<const PriceSample> samples) {
-  PricesBySource previous_prices;
-  for (const auto& [source_index, sample] : latest_samples_) previous_prices[source_index] = sample.usd;
-  const std::set<size_t> previous_indexes = std::exchange(replying_source_indexes_, {});
+  ++round_;
   for (const PriceSample& sample : samples) {
-    replying_source_indexes_.insert(sample.source_index);
-    if (std::exchange(latest_samples_[sample.source_index], sample).revision == sample.revision) continue;
-    prices_before_change_[sample.source_index] =
-        previous_indexes.contains(sample.source_index) ? previous_prices : PricesBySource();
-  }
-  // A source that leaves a price or fails, and then returns to that price, has taken it anew.
-  for (auto& [voter_index, prices] : prices_before_change_) {
-    std::erase_if(prices, [&](const auto& entry) {
-      const auto& [source_index, usd] = entry;
-      return !replying_source_indexes_.contains(source_index) || !previous_indexes.contains(source_index) ||
-             !is_in_agreement(latest_samples_.at(source_index), usd);
-    });
+    SourceHistory& history = histories_[sample.source_index];
+    // A change across an outage has no known time.
+    if (history.reply_round + 1 == round_ && history.sample.revision != sample.revision) history.change_round = round_;
+    history.sample = sample;
+    history.reply_round = round_;
   }
 }
 
-bool PriceAgreement::can_outvote(const PriceSample& voter, const PriceSample& dissenter, double median) const {
-  if (!voter.revision) return true;
-  const PricesBySource& prices = prices_before_change_.at(voter.source_index);
-  const auto earlier = prices.find(dissenter.source_index);
-  return earlier != prices.end() && !is_in_agreement({.usd = earlier->second}, median);
+void PriceAgreement::record_dissent(std::span<const PriceSample> samples, double median) {
+  for (const PriceSample& sample : samples) {
+    std::optional<uint64_t>& round = histories_.at(sample.source_index).dissent_round;
+    round = is_in_agreement(sample, median) ? std::nullopt : std::optional(round.value_or(round_));
+  }
+}
+
+bool PriceAgreement::can_outvote(const PriceSample& voter, const PriceSample& dissenter) const {
+  const uint64_t change_round = histories_.at(voter.source_index).change_round;
+  return !voter.revision || change_round == round_ ||
+         change_round > histories_.at(dissenter.source_index).dissent_round;
 }
 
 bool PriceAgreement::has_majority(std::span<const PriceSample> votes, double median) const {
@@ -43,9 +40,8 @@ bool PriceAgreement::has_majority(std::span<const PriceSample> votes, double med
     if (!is_in_agreement(vote, median)) dissenters.push_back(&vote);
   }
   const size_t agreeing_count = std::ranges::count_if(votes, [&](const PriceSample& vote) {
-    return is_in_agreement(vote, median) && std::ranges::all_of(dissenters, [&](const PriceSample* dissenter) {
-             return can_outvote(vote, *dissenter, median);
-           });
+    return is_in_agreement(vote, median) &&
+           std::ranges::all_of(dissenters, [&](const PriceSample* dissenter) { return can_outvote(vote, *dissenter); });
   });
   return agreeing_count >= rules_.min_source_count && agreeing_count > dissenters.size();
 }
@@ -61,12 +57,13 @@ std::optional<double> PriceAgreement::decide_price(std::span<const PriceSample> 
   std::ranges::sort(votes, {}, &PriceSample::usd);
   // With an even count, every value between the middle two is a median. Their mean would follow either one alone.
   const double median = std::clamp(last_usd_, votes[(votes.size() - 1) / 2].usd, votes[votes.size() / 2].usd);
+  record_dissent(samples, median);
   if (!has_majority(votes, median)) return std::nullopt;
-  for (const auto& [source_index, sample] : latest_samples_) {
-    if (is_in_agreement(sample, median)) {
+  for (const auto& [source_index, history] : histories_) {
+    if (is_in_agreement(history.sample, median)) {
       outlier_texts_.erase(source_index);
     } else {
-      outlier_texts_[source_index] = sample.text;
+      outlier_texts_[source_index] = history.sample.text;
     }
   }
   last_usd_ = median;

@@ -1,11 +1,10 @@
 // Decides one market's price from its sources' prices. The result is a median, and exists only if more than half of the
 // sources, and at least `min_source_count`, lie within `max_deviation_bps` of it. One wrong source can therefore move
-// the result only toward the other sources' prices, or between them. A source outvotes another only if it has changed
-// since that one took its price, so frozen sources never outvote a live one.
+// the result only toward the other sources' prices, or between them. A source may be frozen, so it outvotes
+// another only if it has changed in this round, or since that one began to dissent.
 #pragma once
 
 #include <map>
-#include <set>
 #include <span>
 
 #include "operator_tools/feeder_config.hpp"
@@ -36,11 +35,16 @@ class PriceAgreement {
   const OutlierTexts& get_outlier_texts() const { return outlier_texts_; }
 
  private:
-  using PricesBySource = std::map<size_t, double>;
+  struct SourceHistory {
+    PriceSample sample;  // the latest
+    uint64_t reply_round = 0;
+    uint64_t change_round = 0;                // the latest with another revision than the round before
+    std::optional<uint64_t> dissent_round{};  // from which each of its replies has disagreed with the median
+  };
 
   void record_samples(std::span<const PriceSample> samples);
-  // Whether `voter` has changed while `dissenter` already had its price, and that price disagreed with `median`.
-  bool can_outvote(const PriceSample& voter, const PriceSample& dissenter, double median) const;
+  void record_dissent(std::span<const PriceSample> samples, double median);
+  bool can_outvote(const PriceSample& voter, const PriceSample& dissenter) const;
   bool has_majority(std::span<const PriceSample> votes, double median) const;
 
   AgreementRules rules_;
@@ -49,11 +53,8 @@ class PriceAgreement {
   // Otherwise one wrong source could join it, and take the price back.
   OutlierTexts outlier_texts_;
   // By source index. A source that is down during a move becomes an outlier too, since it may return with this sample.
-  std::map<size_t, PriceSample> latest_samples_;
-  std::set<size_t> replying_source_indexes_;  // of the last round
-  // By source index: the prices in the round before its last change, of the sources that have replied in every round
-  // since and stayed within `max_deviation_bps`. A change across an outage has no known time, and leaves no entry.
-  std::map<size_t, PricesBySource> prices_before_change_;
+  std::map<size_t, SourceHistory> histories_;
+  uint64_t round_ = 1;
 };
 
 }  // namespace tuvalo::operator_tools

@@ -66,13 +66,50 @@ std::optional<double> decide_freezable_price(PriceAgreement& agreement, const st
 TEST(PriceAgreementTest, SourcesOutvoteAnotherOnlyAfterTheyChange) {
   PriceAgreement agreement({}, 100);
   ASSERT_EQ(decide_freezable_price(agreement, {100, 100, 100}), 100);
-  // They may have frozen just after this change.
-  EXPECT_EQ(decide_freezable_price(agreement, {100.1, 100.1, 110}), std::nullopt);
+  // They were live in this round, and may have frozen just after it.
+  EXPECT_EQ(decide_freezable_price(agreement, {100.1, 100.1, 110}), 100.1);
+  EXPECT_EQ(decide_freezable_price(agreement, {100.1, 100.1, 110.05}), std::nullopt);
   EXPECT_EQ(decide_freezable_price(agreement, {100.2, 100.1, 110.1}), std::nullopt);
   EXPECT_EQ(decide_freezable_price(agreement, {100.2, 100.2, 110.2}), 100.2);
-  // A quiet market keeps its price until the outlier moves by more than max_deviation_bps.
+  // A quiet market keeps its price until the outlier has agreed again.
   EXPECT_EQ(decide_freezable_price(agreement, {100.2, 100.2, 110.3}), 100.2);
+  EXPECT_EQ(decide_freezable_price(agreement, {100.2, 100.2, 112}), 100.2);
+  EXPECT_EQ(decide_freezable_price(agreement, {100.2, 100.2, 100.3}), 100.2);
   EXPECT_EQ(decide_freezable_price(agreement, {100.2, 100.2, 112}), std::nullopt);
+}
+
+TEST(PriceAgreementTest, ALiveAndRightMajorityGivesItsPriceInEveryRoundWhateverTheOthersDo) {
+  std::mt19937_64 random(65);
+  const auto draw = [&](double low, double high) { return std::uniform_real_distribution(low, high)(random); };
+  for (int run = 0; run < 500; ++run) {
+    const size_t right_count = 2 + random() % 4;
+    std::vector<double> prices(right_count + 1 + random() % (right_count - 1), 100);
+    std::vector<double> true_prices(8, 100);
+    std::vector<uint64_t> faults(prices.size());
+    PriceAgreement agreement({}, 100);
+    ASSERT_EQ(decide_freezable_price(agreement, prices), 100);
+    for (size_t round = 0; round < 200; ++round) {
+      const double true_usd = true_prices.emplace_back(true_prices.back() * (random() % 4 == 0 ? draw(0.95, 1.05) : 1));
+      const double late_usd = true_prices[true_prices.size() - 7];
+      for (size_t index = 0; index < prices.size(); ++index) {
+        const double right_usd = true_usd * (round % 2 == 0 ? draw(0.998, 0.999) : draw(1.001, 1.002));
+        const bool is_even = (round + index) % 2 == 0;
+        const std::array options{right_usd,
+                                 late_usd,
+                                 prices[index],
+                                 0.0,
+                                 is_even ? 90.0 : 88.0,
+                                 is_even ? right_usd : late_usd / 2,
+                                 true_usd * draw(0.97, 1.03),
+                                 std::exp(draw(-9, 600))};
+        if (index >= right_count && random() % 20 == 0) faults[index] = random() % options.size();
+        prices[index] = options[faults[index]];
+      }
+      const auto [low, high] = std::ranges::minmax(std::span(prices).first(right_count));
+      const double usd = decide_freezable_price(agreement, prices).value_or(0);
+      ASSERT_TRUE(usd >= low && usd <= high) << usd << " in run " << run << ", round " << round;
+    }
+  }
 }
 
 TEST(PriceAgreementTest, FrozenSourcesDoNotOutvoteOneThatDriftsAway) {

@@ -10,11 +10,22 @@ namespace {
 namespace json = boost::json;
 
 constexpr double max_exponent = 36;
+// Prices and timestamps are kept, as text, for each market and source.
+constexpr size_t max_value_bytes = 128;
 
 Result<const json::value*> find_value(const json::value& parent, const std::string& pointer) {
   json::error_code error;
   const json::value* value = parent.find_pointer(pointer, error);
   if (value == nullptr) return make_error("the reply has nothing at \"{}\": {}", pointer, error.message());
+  return value;
+}
+
+Result<const json::value*> find_scalar(const json::value& parent, const std::string& pointer) {
+  const json::value* value = TUVALO_TRY(find_value(parent, pointer));
+  if (value->is_structured() || (value->is_string() && value->get_string().size() > max_value_bytes))
+    return make_error(
+        "the value at \"{}\" is not a price or a timestamp: expected a number, or text of at most {} bytes", pointer,
+        max_value_bytes);
   return value;
 }
 
@@ -42,11 +53,11 @@ Result<double> read_scale(const json::value& row, const RowFormat& format) {
 }
 
 Result<Quote> read_row(const json::value& row, const RowFormat& format) {
-  Quote quote{.price = TUVALO_TRY(find_value(row, *format.price_pointer))};
+  Quote quote{.price = TUVALO_TRY(find_scalar(row, *format.price_pointer))};
   quote.usd = parse_number(*quote.price) * TUVALO_TRY(read_scale(row, format));
   if (!std::isfinite(quote.usd) || quote.usd <= 0)
     return make_error("the value at \"{}\" is not a price", *format.price_pointer);
-  if (format.time_pointer) quote.time = TUVALO_TRY(find_value(row, *format.time_pointer));
+  if (format.time_pointer) quote.time = TUVALO_TRY(find_scalar(row, *format.time_pointer));
   return quote;
 }
 
