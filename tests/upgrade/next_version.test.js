@@ -8,7 +8,7 @@ import { connectTrader, readKeys } from "../../sdk/typescript/test/support.js";
 import { Devnet, runProgram, runTuvaloToExit, tuvaloProgram, waitUntil } from "../harness/devnet.js";
 import { fetchJson, runAsOperator, waitForBlock } from "../harness/observations.js";
 
-const UNSUPPORTED = /runs protocol version 5, but .* supports up to version 4/;
+const UNSUPPORTED = /runs protocol version 6, but .* supports up to version 5/;
 const runNext = (...commandArguments) => runProgram(`${tuvaloProgram}-next`, commandArguments);
 
 function waitForStaking(validator, description, isExpected) {
@@ -22,7 +22,7 @@ async function upgradeValidator(devnet, validator) {
   await devnet.runCommand("down", "--validator", validator.index);
   await runNext("devnet", "start", "--dir", devnet.directory, "--validator", validator.index);
   await waitForStaking(validator, "the chain knows the validator's version", ({ operators }) =>
-    operators.some((entry) => entry.index === validator.index && entry.supported_protocol_version === 5),
+    operators.some((entry) => entry.index === validator.index && entry.supported_protocol_version === 6),
   );
   await waitUntil("the validator is healthy", () => fetchJson(`${validator.http_url}/v1/health`));
 }
@@ -43,14 +43,14 @@ test("a version that is voted in starts once a quorum supports it, and the other
   context.after(() => devnet.stop());
   const { validators, observers } = await devnet.readNodes();
   const url = validators[0].http_url;
-  const vote = (index) => runAsOperator(devnet, index, "vote", "upgrade", "--protocol-version", 5);
+  const vote = (index) => runAsOperator(devnet, index, "vote", "upgrade", "--protocol-version", 6);
 
   for (const validator of validators.slice(0, 3)) await upgradeValidator(devnet, validator);
   const status = JSON.parse((await runTuvaloToExit(["status", "--url", url, "--json"])).output);
-  assert.equal(status.protocol_version, 4);
+  assert.equal(status.protocol_version, 5);
   assert.deepEqual(
     status.validators.map((entry) => entry.supported_protocol_version),
-    [5, 5, 5, 4],
+    [6, 6, 6, 5],
   );
 
   const oldTrader = await connectTrader(context, devnet, await readKeys(devnet, 0));
@@ -58,7 +58,7 @@ test("a version that is voted in starts once a quorum supports it, and the other
   const historyPath = join(devnet.scratchDirectory, "history");
   const load = runNext("load", "--devnet", devnet.directory, "--rate", 200, "--duration", 7, "--history", historyPath);
   await Promise.all([0, 1, 2].map(vote));
-  const staking = await waitForStaking(validators[0], "version 5 has started", (reply) => reply.protocol_version === 5);
+  const staking = await waitForStaking(validators[0], "version 6 has started", (reply) => reply.protocol_version === 6);
   const report = JSON.parse((await load).trim().split("\n").at(-1));
   assert.ok(report.finalized > 0);
   assert.equal(report.unresolved, 0);

@@ -12,8 +12,10 @@ struct Rules {
   // Initializes the flags below, and selects the format of the exchange's state.
   bool is_version_5 = false;
 
-  // Validator sets. A validator counts towards an upgrade, or towards a set with its new address, only while it runs.
+  // Validator sets. A validator's report of a version counts towards an upgrade only while it is present.
   bool requires_present_supporters = is_version_5;
+  // Unbonded stake does not wait for the start of an epoch.
+  bool releases_stake_within_epochs = is_version_5;
 
   // Trading. docs/trading-rules.md describes the rules with every flag set.
 

@@ -1,3 +1,4 @@
+#include "exchange/rules.hpp"
 #include "execution/state_data.hpp"
 #include "util/assert.hpp"
 
@@ -12,6 +13,8 @@ constexpr uint64_t epoch_change_blocks = 6;
 static_assert(min_epoch_blocks - epoch_change_blocks > previous_key_blocks);
 // A pending set that has dealt no key for this long is chosen again, in case some of its members have failed.
 constexpr uint64_t pending_timeout_blocks = 200;
+// Releasing stake visits every operator.
+constexpr uint64_t release_interval_blocks = 20;
 
 StakingContext make_context(const StateData& state, Height height, Effects& effects) {
   return {height, state.parameters, *state.committee, effects.public_result};
@@ -81,10 +84,16 @@ void enact_proposals(StateData& state, PublicResult& result) {
   }
 }
 
+ProtocolVersion choose_supported_version(const StateData& state, std::span<const ValidatorInfo> next,
+                                         bool requires_presence) {
+  return state.operators.upgrades.choose_next_version(*state.committee, next, [&](ValidatorIndex index) {
+    return !requires_presence || state.operators.staking.is_validator_present(index, state.cursor.height);
+  });
+}
+
 bool is_upgrade_due(const StateData& state) {
   const Committee& committee = *state.committee;
-  return committee.get_info().keys &&
-         state.operators.upgrades.choose_next_version(committee, committee.get_validators()) > committee.get_version();
+  return committee.get_info().keys && choose_next_version(state, committee.get_validators()) > committee.get_version();
 }
 
 // Whether the next validator set would lack a slashed member, or give a newcomer its stake.
@@ -122,6 +131,18 @@ void select_pending_epoch(StateData& state, StakingContext& context) {
 
 }  // namespace
 
+ProtocolVersion choose_next_version(const StateData& state, std::span<const ValidatorInfo> next) {
+  return choose_supported_version(
+      state, next, exchange::Rules::from_version(state.committee->get_version()).requires_present_supporters);
+}
+
+std::optional<PendingEpoch> find_pending_epoch(const StateData& state) {
+  if (!state.pending_epoch) return std::nullopt;
+  const std::vector<ValidatorInfo>& next = state.pending_epoch->validators;
+  return choose_next_version(state, next) == choose_supported_version(state, next, true) ? state.pending_epoch
+                                                                                         : std::nullopt;
+}
+
 void begin_block(StateData& state, Effects& effects) {
   const Hashed<Block>& block = *effects.block->block;
   TUVALO_ASSERT(block.height == state.cursor.height + 1 && !block.is_epoch_tail);
@@ -158,6 +179,9 @@ void end_block(StateData& state, Effects& effects) {
 
   StakingContext context = make_context(state, height, effects);
   state.operators.staking.count_presence(context);
+  if (exchange::Rules::from_version(state.committee->get_version()).releases_stake_within_epochs &&
+      height.value % release_interval_blocks == 0)
+    state.operators.staking.release_due_stake(context);
   if (is_selection_due(state, context)) select_pending_epoch(state, context);
   effects.pending_epoch = find_pending_epoch(state);
   effects.next_epoch = state.next_epoch;

@@ -95,8 +95,7 @@ class RecordApplier {
         !std::ranges::all_of(announcement.signatures, is_valid)) {
       return;
     }
-    const ProtocolVersion version =
-        state_.operators.upgrades.choose_next_version(context_.committee, pending->validators);
+    const ProtocolVersion version = choose_next_version(state_, pending->validators);
     state_.next_epoch = EpochInfo{pending->epoch, std::move(pending->validators), announcement.statement.keys, version};
     // A validator that leaves must see the next set, because the contract needs its signature on the handover.
     state_.bridge.add_set(pending->epoch, state_.operators.staking.make_bridge_set(state_.next_epoch->validators));

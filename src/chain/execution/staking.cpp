@@ -45,6 +45,17 @@ void move_to_unbonding(Operator& entry, Stake amount) {
   entry.unbonding.back().amount += amount;
 }
 
+void release_stake(Operator& entry, StakingContext& context) {
+  Stake released;
+  std::erase_if(entry.unbonding, [&](const UnbondingEntry& unbonding) {
+    const bool is_due = unbonding.release_height && *unbonding.release_height <= context.height;
+    if (is_due) released += unbonding.amount;
+    return is_due;
+  });
+  entry.balance += released;
+  if (released.value > 0) report(context, StakingEventKind::stake_released, entry.key, entry, released);
+}
+
 bool is_present(const Operator& entry, Height height) {
   return entry.last_seen_height + Staking::presence_blocks >= height;
 }
@@ -272,6 +283,10 @@ bool Staking::is_slashed(ValidatorIndex validator) const {
 
 void Staking::mark_seen(ValidatorIndex validator, Height height) { get_validator(validator).last_seen_height = height; }
 
+bool Staking::is_validator_present(ValidatorIndex validator, Height height) const {
+  return is_present(get_validator(validator), height);
+}
+
 void Staking::count_presence(const StakingContext& context) {
   for (const ValidatorInfo& member : context.committee.get_validators()) {
     Operator& entry = get_validator(member.index);
@@ -355,6 +370,10 @@ void Staking::delay_releases(uint64_t block_count) {
   }
 }
 
+void Staking::release_due_stake(StakingContext& context) {
+  for (auto& [id, entry] : operators_) release_stake(entry, context);
+}
+
 BridgeSet Staking::make_bridge_set(std::span<const ValidatorInfo> validators) const {
   BridgeSet set;
   for (const ValidatorInfo& member : validators) {
@@ -378,14 +397,7 @@ void Staking::start_epoch(const Committee& previous, const BridgeLedger& bridge,
         entry.last_seen_height = std::min(entry.last_seen_height, last_absent_height);
       }
     }
-    Stake released;
-    std::erase_if(entry.unbonding, [&](const UnbondingEntry& unbonding) {
-      const bool is_due = unbonding.release_height && *unbonding.release_height <= context.height;
-      if (is_due) released += unbonding.amount;
-      return is_due;
-    });
-    entry.balance += released;
-    if (released.value > 0) report(context, StakingEventKind::stake_released, entry.key, entry, released);
+    release_stake(entry, context);
     if (!entry.unbonding.empty() && !entry.unbonding.back().release_height &&
         std::max(voting_stake, bridge.get_trusted_stake(entry.key)) <= entry.bond) {
       entry.unbonding.back().release_height = context.height + context.parameters.unbonding_blocks;

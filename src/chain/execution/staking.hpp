@@ -57,6 +57,7 @@ class Staking {
   bool is_slashed(protocol::ValidatorIndex validator) const;
 
   void mark_seen(protocol::ValidatorIndex validator, protocol::Height height);
+  bool is_validator_present(protocol::ValidatorIndex validator, protocol::Height height) const;
   void count_presence(const StakingContext& context);
   void jail_absent_validators(StakingContext& context);
   std::vector<protocol::ValidatorInfo> select_next_validators(const StakingContext& context) const;
@@ -67,6 +68,8 @@ class Staking {
   protocol::Stake pay_fees(protocol::Stake fees, uint64_t block_count, StakingContext& context);
   // Lengthens every unbonding period that has started.
   void delay_releases(uint64_t block_count);
+  // Ends the unbonding periods that are over.
+  void release_due_stake(StakingContext& context);
   // Starts and ends unbonding periods. The context's committee is the new one. A period starts only once the stake
   // neither votes nor counts in a set that the contract of `bridge` may trust.
   void start_epoch(const protocol::Committee& previous, const BridgeLedger& bridge, StakingContext& context);

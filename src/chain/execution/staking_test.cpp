@@ -295,6 +295,34 @@ TEST_P(VotedUpgradeTest, AVersionStartsOnceItIsVotedInAndAQuorumReportsSupport) 
   EXPECT_EQ(get_next_version(), next);
 }
 
+class LiveUpgradeTest : public VotedUpgradeTest {};
+INSTANTIATE_TEST_SUITE_P(From, LiveUpgradeTest, testing::Values(last_frozen_version + 1, latest_protocol_version));
+
+TEST_P(LiveUpgradeTest, AVersionWaitsUntilItsSupportingQuorumIsPresent) {
+  const ProtocolVersion next = GetParam() + 1;
+  for (const ValidatorIndex validator : {0, 1, 2, 4})
+    run_record(VersionReport{chain.state.get_height(), next}, make_consensus_key(validator));
+  chain.absent = {4};
+  chain.run_blocks(100);
+  pass_proposal(UpgradeProtocol{next});
+  chain.run_blocks(100);
+  EXPECT_EQ(chain.get_next_version(), GetParam());
+
+  run_record(VersionReport{chain.state.get_height(), next}, make_consensus_key(3));
+  chain.run_blocks(2 * min_epoch_blocks);
+  EXPECT_EQ(chain.state.get_committee()->get_version(), next);
+}
+
+TEST_F(StakingTest, UnbondedStakeIsReleasedWithoutWaitingForAnEpoch) {
+  ASSERT_EQ(run_request(1, Unbond{to_stake(4'000)}), "ok");
+  chain.run_to_next_epoch();
+  const Height release_height = get_operator(1).unbonding.at(0).release_height.value();
+  chain.run_blocks((release_height - chain.state.get_height()).value - 1);
+  EXPECT_EQ(get_operator(1).balance, Stake());
+  chain.run_blocks(20);
+  EXPECT_EQ(get_operator(1).balance, to_stake(4'000));
+}
+
 class Version1StakingTest : public StakingTest {
  protected:
   Version1StakingTest() : StakingTest(first_protocol_version) {}

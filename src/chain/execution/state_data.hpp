@@ -57,8 +57,11 @@ void decode_state(Decoder& decoder, StateData& state);
 protocol::AccountView make_account_summary(const StateData& state, exchange::AccountIndex index);
 protocol::AccountView make_account_view(const StateData& state, exchange::AccountIndex index);
 
-// The validator set that waits for its key.
-inline std::optional<protocol::PendingEpoch> find_pending_epoch(const StateData& state) { return state.pending_epoch; }
+// The protocol version of an epoch with the validators `next`, if it were announced now.
+protocol::ProtocolVersion choose_next_version(const StateData& state, std::span<const protocol::ValidatorInfo> next);
+// The validator set that waits for its key. It is withheld, so that this node neither deals nor acknowledges a key,
+// while its announcement would start a version that no present quorum supports.
+std::optional<protocol::PendingEpoch> find_pending_epoch(const StateData& state);
 
 // The steps of one block, in this order. Each reports to `effects`, whose `block` is set.
 

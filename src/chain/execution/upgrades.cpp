@@ -22,13 +22,13 @@ ProtocolVersion Upgrades::get_reported_version(ValidatorIndex validator) const {
   return found != reports_.end() ? found->second.version : first_approved_version;
 }
 
-ProtocolVersion Upgrades::choose_next_version(const Committee& current, std::span<const ValidatorInfo> next) const {
-  if (has_supporting_quorum(current.get_validators()) && has_supporting_quorum(next)) return approved_version_;
+ProtocolVersion Upgrades::choose_next_version(const Committee& current, std::span<const ValidatorInfo> next,
+                                              const std::function<bool(ValidatorIndex)>& is_counted) const {
+  const auto is_supporter = [&](ValidatorIndex index) {
+    return get_reported_version(index) >= approved_version_ && is_counted(index);
+  };
+  if (has_quorum(current.get_validators(), is_supporter) && has_quorum(next, is_supporter)) return approved_version_;
   return current.get_version();
-}
-
-bool Upgrades::has_supporting_quorum(std::span<const ValidatorInfo> validators) const {
-  return has_quorum(validators, [&](ValidatorIndex index) { return get_reported_version(index) >= approved_version_; });
 }
 
 }  // namespace tuvalo::execution

@@ -2,6 +2,7 @@
 // nodes support it, so a vote that comes too early cannot halt the chain.
 #pragma once
 
+#include <functional>
 #include <map>
 
 #include "protocol/records.hpp"
@@ -25,15 +26,14 @@ class Upgrades {
   protocol::ProtocolVersion get_reported_version(protocol::ValidatorIndex validator) const;
 
   // The version of the epoch after that of `current`, if its validators are `next`. Both sets need a supporting quorum:
-  // one to finalize the boundary, and one to continue.
+  // one to finalize the boundary, and one to continue. Only the supporters for which `is_counted` holds count.
   protocol::ProtocolVersion choose_next_version(const protocol::Committee& current,
-                                                std::span<const protocol::ValidatorInfo> next) const;
+                                                std::span<const protocol::ValidatorInfo> next,
+                                                const std::function<bool(protocol::ValidatorIndex)>& is_counted) const;
 
   TUVALO_FIELDS(approved_version_, reports_)
 
  private:
-  bool has_supporting_quorum(std::span<const protocol::ValidatorInfo> validators) const;
-
   protocol::ProtocolVersion approved_version_ = first_approved_version;
   std::map<protocol::ValidatorIndex, protocol::VersionReport> reports_;
 };

@@ -402,11 +402,11 @@ TEST_F(ClientTest, TradesThroughEpochChanges) {
 TEST_F(ClientTest, StopsAtAnEpochOfALaterProtocolVersion) {
   chain.is_losing_batches = true;
   trader.submit(account, 1, {.expiry_blocks = 40});
-  chain.next_version = 5;
+  chain.next_version = 6;
   chain.is_epoch_ending = true;
   ASSERT_TRUE(trader.wait_until_resolved());
   EXPECT_THAT(trader.unknown_causes, ElementsAre(UnknownCause::unsupported_protocol_version));
-  EXPECT_THAT(trader.errors, testing::Contains(testing::ContainsRegex("runs protocol version 5, .* up to version 4")));
+  EXPECT_THAT(trader.errors, testing::Contains(testing::ContainsRegex("runs protocol version 6, .* up to version 5")));
   EXPECT_EQ(trader.client->submit(account, protocol::CancelAll{}).error(), SubmitError::unsupported_protocol_version);
 }
 
