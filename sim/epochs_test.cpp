@@ -10,6 +10,15 @@ namespace {
 
 using Epochs = ClusterTest;
 
+// With another nonce, the responses let the sender follow the chain but do not count for the restart rule.
+net::SharedFrame spoil_restart_inquiry(HostId /*recipient*/, uint16_t server_port, net::SharedFrame frame) {
+  auto message = decode_peer_message(*frame, server_port);
+  auto* request = message ? std::get_if<consensus::StatusRequest>(std::get_if<consensus::Message>(&*message)) : nullptr;
+  if (request == nullptr) return frame;
+  ++request->nonce;
+  return std::make_shared<const Bytes>(encode(*message));
+}
+
 TEST_F(Epochs, ChainSurvivesALostDiskWhileANewcomerIsDown) {
   start();
   Operators operators(*cluster);
@@ -67,19 +76,28 @@ TEST_P(Join, SurvivesAPowerLossAndAFailedPeer) {
 
 INSTANTIATE_TEST_SUITE_P(Epochs, Join, testing::Combine(testing::Values(0, 100, 2'100, 2'500), testing::Bool()));
 
+TEST_F(Epochs, ASetThatNeedsAValidatorWithoutASafetyRecordWaits) {
+  start({.epoch_blocks = 100});
+  ASSERT_TRUE(wait_for_epochs(1));
+  Operators operators(*cluster);
+  operators.enqueue(0, protocol::Leave{});
+  run_for(3500ms);
+  empty_disk(3);
+  cluster->fabric.edit_conditions(3).filter = spoil_restart_inquiry;
+  cluster->start_all();
+  run_for(5s);
+  EXPECT_EQ(cluster->checker.get_epoch_info().validators.size(), 4);
+  cluster->fabric.edit_conditions(3).filter = nullptr;
+  ASSERT_TRUE(wait_until([&] { return cluster->checker.get_epoch_info().validators.size() == 3; }));
+  ASSERT_TRUE(wait_for_epochs(1));
+  EXPECT_EQ(cluster->checker.get_violation(), "");
+}
+
 TEST_F(Epochs, NewcomerGetsNoStakeBeforeItHasASafetyRecord) {
   start();
   Operators operators(*cluster);
   Host& newcomer = operators.join(10'000);
-  // With another nonce, the responses let the newcomer follow the chain but do not count for the restart rule.
-  cluster->fabric.edit_conditions(newcomer.id).filter = [](HostId, uint16_t server_port, net::SharedFrame frame) {
-    auto message = decode_peer_message(*frame, server_port);
-    auto* request =
-        message ? std::get_if<consensus::StatusRequest>(std::get_if<consensus::Message>(&*message)) : nullptr;
-    if (request == nullptr) return frame;
-    ++request->nonce;
-    return std::make_shared<const Bytes>(encode(*message));
-  };
+  cluster->fabric.edit_conditions(newcomer.id).filter = spoil_restart_inquiry;
   cluster->start(newcomer);
   ASSERT_TRUE(wait_until([&] { return newcomer.validator->get_status().state == protocol::ChainState::live; }));
   ASSERT_TRUE(wait_for_epochs(2));

@@ -16,6 +16,8 @@ struct Rules {
   bool requires_present_supporters = is_version_5;
   // Unbonded stake does not wait for the start of an epoch.
   bool releases_stake_within_epochs = is_version_5;
+  // Stake that no longer counts starts to unbond, even while that of a later request still counts.
+  bool starts_unbonding_in_parts = is_version_5;
 
   // Trading. docs/trading-rules.md describes the rules with every flag set.
 

@@ -83,6 +83,19 @@ TEST_F(BridgeLedgerTest, UnbondingStartsOnlyOnceAQuorumReportsThatTheOldSetNoLon
   EXPECT_EQ(get_operator(1).balance, to_stake(4'000));
 }
 
+TEST_F(BridgeLedgerTest, ALaterUnbondDoesNotDelayAnEarlierOne) {
+  report(4, Epoch(1));
+  ASSERT_EQ(run_request(1, Unbond{to_stake(4'000)}), "ok");
+  chain.run_to_next_epoch();
+  const Epoch change_epoch = get_view().sets.rbegin()->first;
+  ASSERT_EQ(run_request(1, Unbond{to_stake(1)}), "ok");
+  report(4, change_epoch);
+  for (int count = 0; count < 4; ++count) chain.run_to_next_epoch();
+  EXPECT_EQ(get_operator(1).balance, to_stake(4'000));
+  EXPECT_EQ(get_operator(1).unbonding.at(0).amount, to_stake(1));
+  EXPECT_FALSE(get_operator(1).unbonding.at(0).release_height);
+}
+
 TEST_F(BridgeLedgerTest, AReplayedOrForeignReportIsRefused) {
   const BridgeReport valid{chain.state.get_height(), Epoch(1)};
   EXPECT_EQ(run_record(valid, make_consensus_key(0)), "ok");

@@ -1,5 +1,6 @@
 #include "execution/staking.hpp"
 
+#include "exchange/rules.hpp"
 #include "execution/validator_selection.hpp"
 
 namespace tuvalo::execution {
@@ -54,6 +55,17 @@ void release_stake(Operator& entry, StakingContext& context) {
   });
   entry.balance += released;
   if (released.value > 0) report(context, StakingEventKind::stake_released, entry.key, entry, released);
+}
+
+// `counted_stake` still votes, or counts in the bridge contract.
+void start_unbonding(Operator& entry, Stake counted_stake, const StakingContext& context) {
+  if (entry.unbonding.empty() || entry.unbonding.back().release_height) return;
+  const Stake waiting = counted_stake - std::min(counted_stake, entry.bond);
+  const bool may_split = exchange::Rules::from_version(context.committee.get_version()).starts_unbonding_in_parts;
+  if (waiting.value > 0 && (!may_split || waiting >= entry.unbonding.back().amount)) return;
+  entry.unbonding.back().amount -= waiting;
+  entry.unbonding.back().release_height = context.height + context.parameters.unbonding_blocks;
+  if (waiting.value > 0) entry.unbonding.push_back({waiting});
 }
 
 bool is_present(const Operator& entry, Height height) {
@@ -398,10 +410,7 @@ void Staking::start_epoch(const Committee& previous, const BridgeLedger& bridge,
       }
     }
     release_stake(entry, context);
-    if (!entry.unbonding.empty() && !entry.unbonding.back().release_height &&
-        std::max(voting_stake, bridge.get_trusted_stake(entry.key)) <= entry.bond) {
-      entry.unbonding.back().release_height = context.height + context.parameters.unbonding_blocks;
-    }
+    start_unbonding(entry, std::max(voting_stake, bridge.get_trusted_stake(entry.key)), context);
   }
 }
 

@@ -60,17 +60,25 @@ void adopt_carried_certificates(std::vector<api::PublishedResult>& results) {
   }
 }
 
-Result<Segment> unpack_segment(ByteView payload) {
-  const SegmentFile file = TUVALO_TRY(decode<SegmentFile>(payload));
-  if (file.index_size > max_segment_bytes)
-    return make_error("index_size is {}, expected at most {}", file.index_size, max_segment_bytes);
-  Bytes index_bytes(file.index_size);
-  uLongf size = index_bytes.size();
-  if (uncompress(index_bytes.data(), &size, file.compressed_index.data(), file.compressed_index.size()) != Z_OK ||
-      size != index_bytes.size()) {
+// Nothing in the index is verified yet. A valid one is mostly hashes and signatures, which decode to their own size.
+Result<SegmentIndex> unpack_index(const SegmentFile& file) {
+  constexpr size_t base_memory_bytes = size_t{64} << 20;
+  Bytes bytes(file.index_size);
+  uLongf size = bytes.size();
+  if (uncompress(bytes.data(), &size, file.compressed_index.data(), file.compressed_index.size()) != Z_OK ||
+      size != bytes.size()) {
     return make_error("the index does not decompress to {} bytes", file.index_size);
   }
-  SegmentIndex index = TUVALO_TRY(decode<SegmentIndex>(index_bytes));
+  return codec_detail::decode_whole<SegmentIndex>(Decoder(bytes, base_memory_bytes + bytes.size()));
+}
+
+Result<Segment> unpack_segment(ByteView payload) {
+  const SegmentFile file = TUVALO_TRY(decode<SegmentFile>(payload));
+  if (payload.size() + file.index_size > max_segment_bytes) {
+    return make_error("it has {} bytes and index_size {}, expected at most {} together", payload.size(),
+                      file.index_size, max_segment_bytes);
+  }
+  SegmentIndex index = TUVALO_TRY(unpack_index(file));
   Segment segment{file.header.chain_id, std::move(index.epoch_proofs), std::move(index.results)};
   if (segment.results.empty() || segment.get_first_header().height != file.header.first_height ||
       segment.get_last_header().height != file.header.last_height) {

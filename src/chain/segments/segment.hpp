@@ -11,8 +11,8 @@ namespace tuvalo::segments {
 
 using storage::StorageResult;
 
-// Of a file, and again of its decompressed part.
-inline constexpr size_t max_segment_bytes = size_t{256} << 20;
+// Of a file and its decompressed part together.
+inline constexpr size_t max_segment_bytes = size_t{192} << 20;
 inline constexpr uint64_t heights_per_directory = uint64_t{1} << 20;
 
 constexpr uint64_t get_group(protocol::Height height) { return height.value / storage::group_height_count; }

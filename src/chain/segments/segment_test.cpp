@@ -76,6 +76,16 @@ TEST_F(SegmentTest, RefusesDamagedBytes) {
   }
 }
 
+TEST_F(SegmentTest, RefusesASmallFileThatWouldDecodeToMuchMemory) {
+  Segment segment = build(1);
+  auto& proposals = segment.results[0].public_result.passed_proposals;
+  proposals.resize((size_t{96} << 20) / sizeof(proposals[0]), {.proposal = protocol::UpgradeProtocol{4}});
+  const Bytes file = encode_segment(std::move(segment));
+  ASSERT_LT(file.size(), 2 << 20);
+  const StorageResult<Segment> decoded = decode_segment(file, "file");
+  EXPECT_THAT(decoded ? "" : decoded.error().message, HasSubstr("exceeds the memory limit"));
+}
+
 TEST_F(SegmentTest, BusyHeightsEndASegmentEarly) {
   for (int count = 0; count < 3; ++count) chain_.add_block({.dummy_count = 40'000});
   extend_chain(chain_, 3072);

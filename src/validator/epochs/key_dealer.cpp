@@ -59,7 +59,7 @@ class KeyDealer::Machine {
       early_deals_[dealer] = deal;
       return;
     }
-    if (!is_member(dealing_->pending.validators, dealer)) return;
+    if (!is_member(dealing_->pending.validators, dealer) || is_changing_key(dealer)) return;
     std::vector<ReceivedDeal>& received = dealing_->received[dealer];
     auto entry = std::ranges::find(received, deal.statement.keys, &ReceivedDeal::keys);
     if (entry == received.end()) {
@@ -155,6 +155,14 @@ class KeyDealer::Machine {
            !keys_.has_key(committee.get_epoch());
   }
 
+  // Until the epoch is announced, such a member's connection may have proven only the key that it retires.
+  bool is_changing_key(ValidatorIndex index) const {
+    const CommitteePtr current = find_committee(dealing_->pending.epoch - 1);
+    const ValidatorInfo* member = current ? current->find_validator(index) : nullptr;
+    return member != nullptr &&
+           std::ranges::count(dealing_->pending.validators, member->consensus_key, &ValidatorInfo::consensus_key) == 0;
+  }
+
   bool has_signed(ValidatorIndex index) const {
     return std::ranges::count(dealing_->signatures, index, &ValidatorSignature::signer) > 0;
   }
@@ -188,10 +196,11 @@ class KeyDealer::Machine {
   // Only members of the current set deal, because the announcement needs a lane. The first dealer rotates by epoch.
   std::optional<Instant> get_turn_time() const {
     const CommitteePtr current = find_committee(dealing_->pending.epoch - 1);
-    if (!current || current->find_validator(self_) == nullptr) return std::nullopt;
+    if (!current || current->find_validator(self_) == nullptr || is_changing_key(self_)) return std::nullopt;
     std::vector<ValidatorIndex> dealers;
     for (const ValidatorInfo& member : dealing_->pending.validators) {
-      if (current->find_validator(member.index) != nullptr) dealers.push_back(member.index);
+      if (current->find_validator(member.index) != nullptr && !is_changing_key(member.index))
+        dealers.push_back(member.index);
     }
     const size_t rank =
         (std::ranges::find(dealers, self_) - dealers.begin() + current->get_epoch().value) % dealers.size();
@@ -214,7 +223,7 @@ class KeyDealer::Machine {
     }
     dealing.next_send_time = now + retry_interval;
     for (const ValidatorInfo& member : dealing.pending.validators) {
-      if (!has_signed(member.index)) send(member.index, *dealing.own_deal);
+      if (!has_signed(member.index) && !is_changing_key(member.index)) send(member.index, *dealing.own_deal);
     }
   }
 

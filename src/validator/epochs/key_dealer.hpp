@@ -3,7 +3,8 @@
 //
 // Members of both the current and the pending set take turns as dealer, so one that crashes or cheats costs one
 // timeout. A member acknowledges only a secret that matches its public keys and is synced to disk, so an announced key
-// is always held by honest validators. A secret is only ever sent to a member of its epoch.
+// is always held by honest validators. A secret is only ever sent to a member of its epoch. A member whose
+// consensus key changes takes no part in the dealing, and asks for the secret once it is announced.
 #pragma once
 
 #include <map>

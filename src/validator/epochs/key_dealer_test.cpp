@@ -97,6 +97,20 @@ TEST_F(KeyDealerTest, MembersGetTheKeyBeforeAnyTimeoutAndALeaverNeverDoes) {
   EXPECT_FALSE(recipients.contains(4));
 }
 
+TEST_F(KeyDealerTest, ARetiringKeyNeitherDealsNorIsDealtTheNextSecret) {
+  PendingEpoch pending = *chain.state.get_pending_epoch();
+  pending.validators[3].consensus_key = make_consensus_key(9).get_public_key();
+  filter = [](ValidatorIndex sender, SendMessage& /*send*/) { return sender != 3; };
+  for (int count = 0; count < 300; ++count, now += 10ms) {
+    for (ValidatorIndex index = 0; index < 4; ++index) {
+      nodes[index].dealer->on_pending_epoch(pending, now);
+      for (Command& command : nodes[index].dealer->take_commands()) run_command(index, command);
+    }
+  }
+  EXPECT_EQ(recipients, (std::set<ValidatorIndex>{0, 1, 2}));
+  EXPECT_EQ(nodes[3].disk.size(), 1);
+}
+
 TEST_F(KeyDealerTest, ACrashedDealerCostsOneTimeoutAndRecoversTheKeyFromPeers) {
   nodes[3] = {};
   run_for(KeyDealer::dealer_timeout - 10ms);

@@ -316,7 +316,10 @@ const protocol::Verdict* ValidatorCore::find_verdict(const protocol::Batch& batc
 void ValidatorCore::advance_execution(const ledger::LoadedState& state) {
   lanes_->on_block_executed(state.block->height);
   leader_->on_executed(state.block->height);
-  keys_->on_pending_epoch(state.pending_epoch);
+  // An acknowledgement of the next key also tells the others that this member can vote in the next set.
+  const consensus::Consensus& consensus = consensus_->get_consensus();
+  keys_->on_pending_epoch(consensus.has_synced_record() || !consensus.get_own_index() ? state.pending_epoch
+                                                                                      : std::nullopt);
   consensus_->on_block_executed(state.block->height, state.next_epoch);
 }
 
