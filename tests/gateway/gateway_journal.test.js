@@ -100,6 +100,8 @@ test("every trade has its order, although orders fill while a new journal reads 
     }
     gateway = await start;
     const trades = await callUntilAnswered(gateway, "GET", "userTrades");
+    // The recovered orders may have had attached ones.
+    await gateway.call("POST", "/tuvalo/v1/acknowledgeOutage");
     const orderIds = new Set((await callUntilAnswered(gateway, "GET", "allOrders")).map(({ orderId }) => orderId));
     assert.deepEqual(
       trades.filter(({ orderId }) => !orderIds.has(orderId)),

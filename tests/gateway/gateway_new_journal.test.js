@@ -18,6 +18,11 @@ const listRows = (gateway, name, parameters = {}) => gateway.call("GET", `/fapi/
 
 async function readHistory(gateway) {
   const trades = await callUntilAnswered(gateway, "GET", "userTrades", { fromId: 0 });
+  // G75: a recovered order may have had a trigger, or attached orders that ended without a fill.
+  for (const name of ["allOrders", "allAlgoOrders"]) assert.equal((await listRows(gateway, name)).code, -1007, name);
+  // A recovered order is listed at its first fill or later, and may have been placed before that.
+  assert.equal((await listRows(gateway, "allOrders", { endTime: trades[0].time })).code, -1007);
+  await gateway.call("POST", "/tuvalo/v1/acknowledgeOutage");
   const orders = await callUntilAnswered(gateway, "GET", "allOrders");
   return {
     trades: trades.map(({ id, time, stealthAddress }) => ({ id, time, stealthAddress })),
@@ -30,6 +35,7 @@ test("a new journal reads the earlier rows from the statement, with the ids that
   const devnet = await startDevnet(context, 1);
   for (let count = 0; count < 2; ++count) await devnet.runTerminal(0, "order place buy 0.01 BTCUSDC --price 100000");
   let gateway = await devnet.startGateway(0);
+  await callUntilAnswered(gateway, "GET", "userTrades");
   await placeOrder(gateway, "own", { price: "100000" });
   const history = await readHistory(gateway);
   assert.equal(history.trades.length, 3);
@@ -41,8 +47,6 @@ test("a new journal reads the earlier rows from the statement, with the ids that
     history.incomes.map(({ incomeType }) => incomeType),
     ["TRANSFER", ...Array(3).fill("COMMISSION")],
   );
-  // A recovered order is listed at its first fill or later, and may have been placed before that.
-  assert.equal((await listRows(gateway, "allOrders", { endTime: history.trades[0].time })).code, -1007);
 
   await stopProcess(gateway);
   await rm(join(dirname(gateway.config_file), "data/journal"), { recursive: true });

@@ -103,6 +103,6 @@ test("an order that ended after the pruned updates has its true outcome", async 
 
 test("the statement shows that a resting order filled", async () => {
   assertFields(await getOrder(gateway, "bid"), { status: "FILLED", origQty: "0.050", price: "99900.0" });
-  // The backup lacks this order.
-  assertFields(await getOrder(gateway, "small"), { status: "FILLED", origQty: "0.010", price: "99910.0" });
+  // The backup lacks this order, and its fills do not show whether it was pegged.
+  assertFields(await getOrder(gateway, "small"), { status: "FILLED", origQty: "0.010", price: null });
 });

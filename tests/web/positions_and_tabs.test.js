@@ -103,11 +103,12 @@ test("W42: an open order shows its whole size, and a link names a market in any 
 });
 
 test("W38: after a close that filled in part, the button sells only the rest", async () => {
-  await placeOrder(1, "sell 0.006 BTCUSDC --price 100000");
-  await placeOrder(0, "buy 0.006 BTCUSDC --price market");
+  const readLotCount = async () => Math.round(1000 * (await cluster.runTerminal(0, "positions")).positions[0].size);
+  await placeOrder(1, "sell 0.010 BTCUSDC --price 100000");
+  await placeOrder(0, "buy 0.010 BTCUSDC --price market");
+  const lotCount = await readLotCount();
   await placeOrder(1, "buy 0.003 BTCUSDC --price 99900");
   const page = await cluster.openTrader(0);
-  await waitForRow(page, "positions", "Long 0.010");
   await clickButton(page, "Close…");
   await submitOrder(page, { side: "Sell", type: "market", size: "0.005" });
   await waitForText(page, "ticket-message", /^Cancelled, partly filled 0.003 of 0.005/);
@@ -115,7 +116,7 @@ test("W38: after a close that filled in part, the button sells only the rest", a
   if (await page.isVisible("#additional-order")) await page.check("#additional-order");
   await page.click("#submit-order");
   await waitForText(page, "ticket-message", /^Filled/);
-  assert.equal((await cluster.runTerminal(0, "positions")).positions[0].size, "0.005");
+  assert.equal(await readLotCount(), lotCount - 5);
   await cluster.runTerminal(1, "order cancel-all");
 });
 

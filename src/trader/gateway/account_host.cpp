@@ -111,6 +111,7 @@ Result<> AccountHost::scan_directory(WorkerPool& pool) {
   const WriteTimes times = TUVALO_TRY(list_key_files(*config_.accounts_directory, ignored_file_counts_));
   // No account opens during the scan, so a name with recorded credentials precedes every duplicate, as in the last run.
   const std::lock_guard lock(mutex_);
+  std::vector<std::string> reloaded_api_keys;
   for (auto next = entries_.begin(); next != entries_.end();) {
     const auto current = next++;
     auto& [name, entry] = *current;
@@ -118,8 +119,9 @@ Result<> AccountHost::scan_directory(WorkerPool& pool) {
     if (entry.is_busy || (found != times.end() && found->second == entry.write_time)) continue;
     if (found == times.end() || entry.account == nullptr) claims_.remove(name);
     if (entry.account != nullptr) {
-      close_entry(name, entry);
+      close_entry(name, entry, found != times.end());
     } else {
+      if (entry.reloaded_api_key) reloaded_api_keys.push_back(*entry.reloaded_api_key);
       entries_.erase(current);
     }
   }
@@ -132,12 +134,15 @@ Result<> AccountHost::scan_directory(WorkerPool& pool) {
     const Result<Credentials> credentials = read_credentials(find_account_files(config_, name).data_directory);
     if (credentials && credentials->account && credentials->name == name)
       static_cast<void>(claims_.add(name, *credentials));
-    pool.post([this, added] {
+    if (credentials) registry_.add_expected_key(credentials->api_key);
+    pool.post([this, added, credentials] {
       if (const Result<> opened = open_account(added->first, added->second); !opened)
         log_failure(added->first, opened.error());
+      if (credentials) registry_.remove_expected_key(credentials->api_key);
       added->second.is_busy = false;
     });
   }
+  for (const std::string& api_key : reloaded_api_keys) registry_.remove_expected_key(api_key);
   return {};
 }
 
@@ -169,16 +174,19 @@ Result<> AccountHost::open_account(const std::string& name, KeyFileEntry& entry)
   return {};
 }
 
-void AccountHost::close_entry(const std::string& name, KeyFileEntry& entry) {
+void AccountHost::close_entry(const std::string& name, KeyFileEntry& entry, bool is_reloaded) {
   ServedAccount& account = *std::exchange(entry.account, nullptr);
   entry.is_busy = true;
   entry.write_time = std::filesystem::file_time_type::min();
+  if (is_reloaded) registry_.add_expected_key(entry.reloaded_api_key.emplace(account.credentials.api_key));
   registry_.remove(account);
-  shared_.loop.post([&account, &entry, name] {
-    account.service.close([&entry, name] {
-      spdlog::info("account {} is closed", name);
-      entry.is_busy = false;
-    });
+  shared_.loop.post([&account, &entry, name, is_reloaded] {
+    account.service.close(
+        [&entry, name] {
+          spdlog::info("account {} is closed", name);
+          entry.is_busy = false;
+        },
+        is_reloaded);
   });
 }
 

@@ -32,13 +32,14 @@ class AccountHost {
  private:
   struct KeyFileEntry {
     std::filesystem::file_time_type write_time;
-    ServedAccount* account = nullptr;   // Null if it could not be registered, or was closed.
-    std::atomic<bool> is_busy = false;  // It is being opened or closed, and only that task may use `account`.
+    ServedAccount* account = nullptr;             // Null if it could not be registered, or was closed.
+    std::atomic<bool> is_busy = false;            // It is being opened or closed, and only that task may use `account`.
+    std::optional<std::string> reloaded_api_key;  // The registry expects it until the account is opened again.
   };
 
   // Fails if the credentials are recorded for another account, or if another name has them or the account.
   Result<> open_account(const std::string& name, KeyFileEntry& entry);
-  void close_entry(const std::string& name, KeyFileEntry& entry);
+  void close_entry(const std::string& name, KeyFileEntry& entry, bool is_reloaded);
   void attach_account(ServedAccount& account);
 
   const Config& config_;

@@ -75,7 +75,7 @@ ApiResult<> AccountService::admit_request() {
   return {};
 }
 
-void AccountService::close(Task on_closed) {
+void AccountService::close(Task on_closed, bool is_reloaded) {
   const bool is_intact = is_open_ && !has_failed_;
   if (is_open_) {
     send_actions();
@@ -83,7 +83,8 @@ void AccountService::close(Task on_closed) {
     report_row_count(0);
   }
   has_failed_ = true;
-  refusal_ = ApiError{ErrorCode::not_authorized, "The account was removed from the gateway."};
+  refusal_ = is_reloaded ? ApiError{ErrorCode::unavailable, "The gateway is reloading the account."}
+                         : ApiError{ErrorCode::not_authorized, "The account was removed from the gateway."};
   requests_.poll(Instant::max());
   is_closed_ = true;
   ++timer_number_;
@@ -263,8 +264,7 @@ bool AccountService::is_ready_for(const protocol::PlaceOrder& order, bool is_nam
 
 ApiResult<> AccountService::check_submission(const protocol::TradingAction& action) const {
   const client::ClientStatus status = get_status();
-  const auto* order = std::get_if<protocol::PlaceOrder>(&action);
-  if (status.state == client::ClientState::stalled && order != nullptr && !order->reduce_only) {
+  if (status.state == client::ClientState::stalled && !protocol::lowers_risk(action)) {
     return make_api_error(ErrorCode::unavailable,
                           "The chain is stalled at height {}, with age {} ms. Nothing was sent.", status.height,
                           status.age / 1ms);

@@ -84,7 +84,7 @@ class AccountService final : private AccountListener {
   void attach(ChainConnection& connection);
   void fail(const Error& error);
   // Answers every waiting request, and calls `on_closed` once the journal may be opened again.
-  void close(Task on_closed);
+  void close(Task on_closed, bool is_reloaded = false);
   // Records that this run lost no order, unless the service has failed. Call it once all threads have stopped.
   [[nodiscard]] Result<> stop();
 
@@ -113,10 +113,8 @@ class AccountService final : private AccountListener {
   // fails with `unseen_code` for the name of an accepted order that the store lacks.
   [[nodiscard]] ApiResult<const Order*> resolve_order_name(const std::string& name,
                                                            ErrorCode unseen_code = ErrorCode::outcome_unknown);
-  // Fails if the chain may have accepted an order with `id`, which the store lacks.
-  [[nodiscard]] ApiResult<> check_unused_chain_id(protocol::ClientOrderId id);
-  // Fails if the gateway may have had an order with `id`, and keeps it no longer.
-  [[nodiscard]] ApiResult<> check_unevicted_id(LocalOrderId id) const;
+  // For the id in a request. Returns null only if no order has had it, and fails if the gateway cannot tell.
+  [[nodiscard]] ApiResult<const Order*> resolve_order_id(uint64_t local_or_chain_id);
   // Fails while a name that the journal shows as unused may belong to an order that it lacks.
   [[nodiscard]] ApiResult<> check_unused_names() const;
   bool needs_outage_acknowledgement() const;
@@ -198,6 +196,10 @@ class AccountService final : private AccountListener {
   // Fails the service if `result` is an error.
   template <class T>
   ApiResult<T> check_archive_read(Result<T> result);
+  // Fails if the chain may have accepted an order with `id`, which the store lacks.
+  [[nodiscard]] ApiResult<> check_unused_chain_id(protocol::ClientOrderId id);
+  // Fails if the gateway may have had an order with `id`, and keeps it no longer.
+  [[nodiscard]] ApiResult<> check_unevicted_id(LocalOrderId id) const;
   Order* keep_loaded_order(std::optional<Order> order);
   ApiResult<ArchivedId> find_archived_id(protocol::ClientOrderId id);
   void find_unlisted_orders_in_archive();

@@ -30,9 +30,23 @@ ApiResult<const Order*> AccountService::find_order(LocalOrderId id) {
 
 ApiResult<const Order*> AccountService::find_order_by_any_id(uint64_t local_or_chain_id) {
   if (const Order* order = TUVALO_TRY(find_order(local_or_chain_id))) return order;
-  if (const Order* order = store_.find_order_by_chain_id(local_or_chain_id)) return order;
+  // An attempt that had no effect can be in the store while the accepted order is in the archive.
+  const Order* stored = store_.find_order_by_chain_id(local_or_chain_id);
+  if (stored != nullptr && !stored->had_no_effect()) return stored;
   if (Order* order = keep_loaded_order(TUVALO_TRY(find_archived_id(local_or_chain_id)).order)) return order;
-  return find_ineffective_order(local_or_chain_id);
+  return stored != nullptr ? stored : find_ineffective_order(local_or_chain_id);
+}
+
+ApiResult<const Order*> AccountService::resolve_order_id(uint64_t local_or_chain_id) {
+  if (const Order* order = TUVALO_TRY(find_order_by_any_id(local_or_chain_id))) return order;
+  if (store_.is_skipped_id(local_or_chain_id)) {
+    return make_api_error(ErrorCode::outcome_unknown,
+                          "The journal has no record of order {} from before a restart. Use its client order id.",
+                          local_or_chain_id);
+  }
+  TUVALO_TRY(check_unevicted_id(local_or_chain_id));
+  TUVALO_TRY(check_unused_chain_id(local_or_chain_id));
+  return nullptr;
 }
 
 ApiResult<const Order*> AccountService::find_ineffective_order(protocol::ClientOrderId id) {

@@ -39,7 +39,11 @@ void add_observed_candles(Upstream& observer, CandleRequest& request) {
   const auto observed = fetch_candles(observer, request.market, request.interval_ms, request.page);
   if (!observed) return;
   request.select_candles(request.followed.join_earlier(*observed));
-  if (!request.candles && observed->select_page(request.page, request.required_time_ms))
+  if (request.candles) return;
+  const auto candles = observed->select_page(request.page, request.required_time_ms);
+  const bool is_hiding_candles =
+      candles && candles->empty() && request.page.end_time_ms >= request.followed.first_time_ms;
+  if (candles && !is_hiding_candles && request.followed.is_after(*candles, request.required_time_ms))
     request.select_candles(*observed);
 }
 

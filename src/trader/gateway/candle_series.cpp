@@ -13,12 +13,16 @@ std::span<const Candle> CandleSeries::get_complete_candles() const {
 
 CandleSeries CandleSeries::join_earlier(const CandleSeries& earlier) const {
   if (earlier.first_time_ms >= first_time_ms || earlier.last_time_ms < first_time_ms) return *this;
-  if (earlier.last_time_ms > last_time_ms) return earlier;
   CandleSeries joined{interval_ms, earlier.first_time_ms, last_time_ms};
   std::ranges::copy_if(earlier.candles, std::back_inserter(joined.candles),
                        [&](const Candle& candle) { return candle.time_ms < first_time_ms; });
   for (const Candle& candle : candles) api::merge_candle(joined.candles, candle, interval_ms);
   return joined;
+}
+
+bool CandleSeries::is_after(const std::vector<Candle>& earlier_candles, uint64_t required_time_ms) const {
+  return earlier_candles.empty() ||
+         earlier_candles.back().time_ms + interval_ms <= std::min(first_time_ms, required_time_ms);
 }
 
 ApiResult<std::vector<Candle>> CandleSeries::select_page(const Page& page, uint64_t required_time_ms) const {

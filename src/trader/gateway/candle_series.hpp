@@ -24,8 +24,11 @@ struct CandleSeries {
   bool is_complete_from(uint64_t start_time_ms) const;
   // Those that lack no earlier price.
   std::span<const Candle> get_complete_candles() const;
-  // Adds the earlier prices of `earlier`, unless there are blocks between the two series.
+  // Adds the earlier prices of `earlier`, unless there are blocks between the two series. `earlier` is unverified,
+  // so it gives no price of a candle that opens within this series, and no close of one that this series has.
   CandleSeries join_earlier(const CandleSeries& earlier) const;
+  // Whether `earlier_candles` all end before this series starts, and by `required_time_ms`.
+  bool is_after(const std::vector<Candle>& earlier_candles, uint64_t required_time_ms) const;
   // Fails if a candle of the page may lack a price up to the block time `required_time_ms`. A page without a start has
   // the newest complete candles.
   [[nodiscard]] ApiResult<std::vector<Candle>> select_page(const Page& page, uint64_t required_time_ms) const;

@@ -33,7 +33,8 @@ TEST(CandleSeriesTest, APageOfAnyTwoRangesOfBlocksIsTrueOrAnError) {
   size_t answer_count = 0;
   for (int round = 0; round < 20'000; ++round) {
     const CandleSeries earlier = make_random_series();
-    const CandleSeries series = make_random_series().join_earlier(earlier);
+    const CandleSeries followed = make_random_series();
+    const CandleSeries series = followed.join_earlier(earlier);
     Page page{.end_time_ms = random() % (8 * minute_ms), .row_count = 1 + random() % 4, .has_start = round % 2 == 0};
     if (page.has_start) page.start_time_ms = random() % (7 * minute_ms);
     const size_t required_index = random() % block_count;
@@ -43,9 +44,28 @@ TEST(CandleSeriesTest, APageOfAnyTwoRangesOfBlocksIsTrueOrAnError) {
     const size_t last_index = std::max(required_index, series.last_time_ms / block_interval_ms);
     std::vector<Candle> expected = make_series(prices, 0, last_index).select_page(page, 0).value();
     if (!page.has_start) expected.erase(expected.begin(), expected.end() - std::ssize(*candles));
+    // The candle that both series have a part of includes the extremes of both, also if `earlier` reaches further.
+    for (Candle& candle : expected) {
+      const auto shared = std::ranges::find(earlier.candles, candle.time_ms, &Candle::time_ms);
+      if (candle.time_ms >= followed.first_time_ms || shared == earlier.candles.end()) continue;
+      candle.high = std::max(candle.high, shared->high);
+      candle.low = std::min(candle.low, shared->low);
+    }
     ASSERT_EQ(*candles, expected) << "round " << round;
   }
   EXPECT_GT(answer_count, 1'000);
+}
+
+TEST(CandleSeriesTest, AnEarlierSeriesThatReachesFurtherReplacesNoPrice) {
+  const CandleSeries followed = make_series(std::vector<int64_t>(20, 10), 3, 14);
+  const CandleSeries observed = make_series(std::vector<int64_t>(20, 5), 0, 19);
+  const CandleSeries joined = followed.join_earlier(observed);
+  EXPECT_EQ(joined.last_time_ms, followed.last_time_ms);
+  EXPECT_EQ(joined.candles.front().open, protocol::Price(5));
+  for (const Candle& candle : joined.candles) EXPECT_EQ(candle.close, protocol::Price(10));
+  EXPECT_FALSE(followed.is_after(observed.candles, UINT64_MAX));
+  EXPECT_FALSE(CandleSeries{minute_ms}.is_after(observed.candles, observed.last_time_ms));
+  EXPECT_TRUE(CandleSeries{minute_ms}.is_after({observed.candles.front()}, minute_ms));
 }
 
 TEST(CandleSeriesTest, TheErrorSaysWhetherEarlierOrLaterPricesAreMissing) {

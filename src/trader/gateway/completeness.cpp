@@ -13,7 +13,7 @@ MissingRange describe_missing_rows(std::string_view subject, const MissingRows& 
 
 // Orders get their ids when they are recovered, so only their times are bounded.
 std::optional<MissingRows> locate_missing_rows(const HistoryGap& gap, RowKind kind, const OrderStore& store) {
-  // A trigger order is never forced, so its id on the chain shows whether the store lacks it.
+  // A trigger order is never forced, so add_missing_orders() has each that the store lacks, or has without its trigger.
   if (gap.is_acknowledged || kind == RowKind::trigger_order) return std::nullopt;
   if (!gap.may_have_trades() && kind != RowKind::transfer) return std::nullopt;
   MissingRows missing{gap.start_time_ms, gap.end_time_ms};
@@ -35,7 +35,17 @@ void add_missing_orders(const OrderStore& store, RowKind kind, const Page& page,
     ranges.push_back(describe_missing_rows("Some orders that other clients placed", *unlisted,
                                            "they have ended, and this journal lacks their updates"));
   }
+  for (const auto& [market, missing] : store.get_unknown_attachments()) {
+    if (kind == RowKind::forced_order || page.market.value_or(market) != market) continue;
+    ranges.push_back(
+        describe_missing_rows("The take-profits and stop-losses of some orders", missing,
+                              "neither the chain nor the statement shows an attached order that ended without a fill"));
+  }
   const std::optional<MissingRows>& misdated = store.find_misdated_orders();
+  if (misdated && kind == RowKind::trigger_order) {
+    ranges.push_back(describe_missing_rows("The triggers of some orders", *misdated,
+                                           "neither the chain nor the statement shows a trigger that has fired"));
+  }
   if (!misdated || page.end_time_ms >= misdated->end_time_ms) return;
   ranges.push_back(
       {*misdated,
@@ -86,9 +96,9 @@ ApiResult<> check_completeness(const std::vector<MissingRange>& ranges, const Pa
 }
 
 bool has_missing_orders(const OrderStore& store) {
-  return store.find_unlisted_orders() || std::ranges::any_of(store.get_history_gaps(), [](const HistoryGap& gap) {
-           return gap.may_have_trades() && !gap.is_acknowledged;
-         });
+  return store.find_unlisted_orders() || !store.get_unknown_attachments().empty() ||
+         std::ranges::any_of(store.get_history_gaps(),
+                             [](const HistoryGap& gap) { return gap.may_have_trades() && !gap.is_acknowledged; });
 }
 
 }  // namespace tuvalo::gateway

@@ -63,6 +63,86 @@ TEST_F(CompletenessTest, APageThatReachesEvictedOrdersFails) {
   EXPECT_TRUE(is_complete(RowKind::forced_order));
 }
 
+TEST_F(CompletenessTest, AnOrderThatIsListedLateCoversTheTimeAtWhichItBegan) {
+  store.apply(make_sent_record(1, make_terms(1), "own", 9'000'000));
+  store.apply(UpdateSaved{{.height = ++height, .events = {OrderAcceptedEvent{make_terms(2)}}}, 5'000, 9'000'000});
+  store = OrderStore::decode_checkpoint(store.encode_checkpoint()).value();
+  const Order& order = *store.find_order(2);
+  EXPECT_EQ(order.create_time_ms, 9'000);
+  EXPECT_TRUE((Page{.start_time_ms = 4'000, .end_time_ms = 6'000}.overlaps(locate_row(order))));
+  EXPECT_FALSE((Page{.end_time_ms = 4'999}.overlaps(locate_row(order))));
+}
+
+// What the account did in a gap, and the lists that may therefore lack a row even once the statement has been read.
+struct GapActivity {
+  std::string name;
+  std::optional<PlaceOrder> open_order{};
+  std::optional<FillType> fill_type{};
+  bool has_used_id = true;
+  std::set<RowKind> incomplete_lists{};
+};
+
+std::vector<GapActivity> list_gap_activities() {
+  const std::set order_lists{RowKind::order, RowKind::trigger_order};
+  PlaceOrder entry = make_terms(7);
+  entry.stop_loss_price = Price(900);
+  return {{.name = "nothing", .has_used_id = false},
+          // The store has one range for all orders that began in a gap, so a forced one counts as a possible trigger.
+          {.name = "a liquidation",
+           .fill_type = FillType::liquidation,
+           .has_used_id = false,
+           .incomplete_lists = {RowKind::trigger_order}},
+          {.name = "a cancelled order", .incomplete_lists = order_lists},
+          {.name = "a filled order", .fill_type = FillType::taker, .incomplete_lists = order_lists},
+          {.name = "an open order", .open_order = make_terms(7), .incomplete_lists = {RowKind::trigger_order}},
+          {.name = "an open entry without its stop-loss", .open_order = entry, .incomplete_lists = order_lists}};
+}
+
+// With a parameter of true, the gap precedes a new journal. Otherwise it is an outage, or follows a restored backup.
+struct GapTest : CompletenessTest, testing::WithParamInterface<bool> {
+  void pass_gap(const GapActivity& activity) {
+    store = {};
+    store.apply(GatewayStarted{.next_order_id = 1});
+    store.apply(NumberingStarted{});
+    store.apply(ChainRowIdsStarted{});
+    if (!GetParam()) store.apply(AccountLoaded{{height}, height});
+    store.apply(UpdatesMissed{++height, 1'000});
+    store.apply(activity.has_used_id ? UsedIdsLoaded{{{7, 7}}} : UsedIdsLoaded{});
+    AccountLoaded loaded{{height}, height, 1'000'000};
+    if (activity.open_order) loaded.snapshot.view.open_orders.push_back({*activity.open_order, Size()});
+    store.apply(loaded);
+    if (GetParam()) store.apply(EarlierHistoryMissed{1'000});
+  }
+
+  std::set<RowKind> list_incomplete_lists(const Page& page = {}) {
+    std::set kinds{RowKind::trade, RowKind::income,        RowKind::transfer,
+                   RowKind::order, RowKind::trigger_order, RowKind::forced_order};
+    std::erase_if(kinds, [&](RowKind kind) { return is_complete(kind, page); });
+    return kinds;
+  }
+};
+
+TEST_P(GapTest, EachListHasEveryRowOrFails) {
+  for (const GapActivity& activity : list_gap_activities()) {
+    SCOPED_TRACE(activity.name);
+    pass_gap(activity);
+    EXPECT_THAT(list_incomplete_lists(), testing::Contains(RowKind::transfer));
+    if (activity.has_used_id) EXPECT_THAT(list_incomplete_lists(), testing::SizeIs(6));
+    HistoryRecovered record;
+    if (activity.fill_type) {
+      const Note note{.fill_type = *activity.fill_type, .size = Size(1), .client_order_id = 7};
+      record.entries.push_back({{.height = height, .time_ms = 500, .note = note}});
+    }
+    store.apply(record);
+    EXPECT_EQ(list_incomplete_lists(), activity.incomplete_lists);
+    EXPECT_THAT(list_incomplete_lists({.start_time_ms = 1'001}), testing::IsEmpty());
+    store.apply(HistoryGapsAcknowledged{});
+    EXPECT_THAT(list_incomplete_lists(), testing::IsEmpty());
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Gaps, GapTest, testing::Bool());
+
 TEST_F(CompletenessTest, AGapEndsAtItsNextTradeAfterThatIsArchived) {
   store.apply(UpdatesMissed{++height});
   save(std::vector<TradingEvent>(3, make_fill(7, 1'000, 1, 1)));

@@ -40,9 +40,10 @@ void bind_config(launch::TomlSchema& schema, Config& config) {
                          table.require("reference_symbol", entry.reference_symbol);
                        });
   }
+  // It also limits the requests without an API key.
+  schema.bind("max_account_pending_requests", config.max_account_pending_requests, 1, 1'000'000);
   if (!config.accounts_directory) return;
   schema.bind("max_account_action_rate", config.max_account_action_rate, 200, 1'000'000);
-  schema.bind("max_account_pending_requests", config.max_account_pending_requests, 1, 1'000'000);
 }
 
 void bind_credentials(launch::TomlSchema& schema, Credentials& credentials) {

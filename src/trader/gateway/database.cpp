@@ -36,6 +36,7 @@ rocksdb::Options make_options(bool is_small) {
     options.env->IncBackgroundThreadsIfNeeded(small_compaction_thread_count, rocksdb::Env::LOW);
     options.compaction_style = rocksdb::kCompactionStyleUniversal;  // Each write makes a small file.
     options.writable_file_max_buffer_size = small_file_buffer_bytes;
+    options.avoid_flush_during_shutdown = true;  // Only a failed write is still in memory then.
     options.table_cache_numshardbits = 0;
     options.stats_dump_period_sec = options.stats_persist_period_sec = 0;
     options.write_buffer_size = small_write_buffer_bytes;
@@ -50,9 +51,10 @@ rocksdb::Options make_options(bool is_small) {
 class RocksDatabase final : public Database {
  public:
   RocksDatabase(storage::Path directory, bool is_small) : directory_(std::move(directory)), is_small_(is_small) {}
-  // Closing flushes the write-ahead log, and RocksDB asserts that a file is not written after a failure.
+  // Closing flushes the write-ahead log, and RocksDB asserts that a file is not written after a failure. A
+  // small database has no log, and must release its lock, because the process goes on and can open it again.
   ~RocksDatabase() override {
-    if (has_failed_write_) std::ignore = database_.release();
+    if (has_failed_write_ && !is_small_) std::ignore = database_.release();
   }
 
   Result<> open(const rocksdb::Options& options) {

@@ -1,6 +1,9 @@
 #include "gateway/database.hpp"
 
 #include <gmock/gmock.h>
+#include <sys/resource.h>
+
+#include <csignal>
 
 #include "storage/storage_testing.hpp"
 
@@ -39,6 +42,25 @@ TEST(DatabaseTest, ASmallDatabaseKeepsItsWritesAndOpensOnce) {
     for (int index = 0; index < 60; ++index)
       EXPECT_EQ(require_value(database->read_value(std::to_string(index))), make_value(index));
   }
+}
+
+TEST(DatabaseTest, ASmallDatabaseOpensAgainAfterAFailedWrite) {
+  const storage::TemporaryDirectory directory;
+  auto database = require_value(open_rocksdb(directory.get_path(), true, true));
+  require_value(database->write_changes({{"saved", "value"}}));
+  rlimit limit{};
+  getrlimit(RLIMIT_FSIZE, &limit);
+  const rlimit full_disk{0, limit.rlim_max};
+  const auto previous_handler = std::signal(SIGXFSZ, SIG_IGN);
+  setrlimit(RLIMIT_FSIZE, &full_disk);
+  const Result<> written = database->write_changes({{"failed", "value"}});
+  database.reset();
+  setrlimit(RLIMIT_FSIZE, &limit);
+  std::ignore = std::signal(SIGXFSZ, previous_handler);
+  EXPECT_FALSE(written);
+  database = require_value(open_rocksdb(directory.get_path(), false, true));
+  EXPECT_EQ(require_value(database->read_value("saved")), "value");
+  require_value(database->write_changes({{"later", "value"}}));
 }
 
 }  // namespace

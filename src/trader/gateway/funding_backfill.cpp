@@ -44,7 +44,9 @@ Result<std::vector<FundingRate>> FundingBackfill::read_next_hour(api::ApiClient&
   const uint64_t time_ms = *missing_times_ms_.rbegin();
   const SearchResult search = TUVALO_TRY(find_first_result(node, time_ms));
   const bool is_chain_start = search.first_result && search.first_result->certificate.header.height == Height(1);
-  if (!search.has_earlier_block && !is_chain_start) unavailable_times_ms_ = missing_times_ms_;
+  if (!search.has_earlier_block && !is_chain_start)
+    unavailable_times_ms_.insert(missing_times_ms_.begin(), missing_times_ms_.end());
+  if (!search.first_result) unavailable_times_ms_.insert(time_ms);
   if (is_chain_start) min_time_ms_ = 0;
   missing_times_ms_.erase(time_ms);
   if (!search.has_earlier_block) missing_times_ms_.clear();

@@ -21,7 +21,7 @@ class FundingBackfill {
   uint64_t get_first_known_time_ms() const;
   // Searches the latest missing hour. After a failure, that hour is still missing.
   [[nodiscard]] Result<std::vector<FundingRate>> read_next_hour(api::ApiClient& node);
-  // Makes the hours before the last node's first block missing again, for another node.
+  // Makes the hours outside the last node's blocks missing again, for another node.
   void restore_unavailable_hours() { missing_times_ms_.merge(unavailable_times_ms_); }
 
  private:

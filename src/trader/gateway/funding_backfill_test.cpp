@@ -42,5 +42,14 @@ TEST(FundingBackfillTest, LeavesTheHoursBeforeANodesFirstBlockToAnotherNode) {
   EXPECT_FALSE(backfill.is_done());
 }
 
+TEST(FundingBackfillTest, AnHourThatALaggingNodeHasNotReachedStaysUnknown) {
+  api::ApiClient node("node", serve_request);
+  FundingBackfill backfill({4 * hour_ms, 5 * hour_ms});
+  while (!backfill.is_done()) ASSERT_TRUE(backfill.read_next_hour(node));
+  EXPECT_GT(backfill.get_first_known_time_ms(), 5 * hour_ms);
+  backfill.restore_unavailable_hours();
+  EXPECT_FALSE(backfill.is_done());
+}
+
 }  // namespace
 }  // namespace tuvalo::gateway

@@ -25,7 +25,6 @@ constexpr size_t max_body_bytes = 128 << 10;
 constexpr size_t sync_thread_count = 16;
 constexpr size_t compaction_thread_count = 8;
 constexpr size_t statement_thread_count = 4;
-constexpr Duration follower_timeout = 2s;
 constexpr Duration scan_interval = 500ms;
 // Each account has its own limit, so the client's must not let one account's actions block another's.
 constexpr size_t max_shared_pending_order_count = 20'000'000;
@@ -70,10 +69,12 @@ std::vector<std::string> list_node_urls(const Config& config, const client::Chai
   return urls;
 }
 
-PriceFollower make_price_follower(const std::vector<std::string>& node_urls, client::ChainVerifier& verifier) {
-  std::deque<api::ApiClient> nodes;
-  for (const std::string& url : node_urls) nodes.emplace_back(url, follower_timeout);
-  return {std::move(nodes), std::bind_front(&client::ChainVerifier::verify_certificate, &verifier)};
+std::vector<std::string> list_addresses(const client::ChainVerifier& verifier) {
+  const protocol::CommitteePtr committee = verifier.get_latest_committee();
+  std::vector<std::string> addresses;
+  for (const protocol::ValidatorInfo& validator : committee->get_validators())
+    addresses.insert(addresses.end(), {validator.addresses.client, validator.addresses.http});
+  return addresses;
 }
 
 void send_result(const ResponderPtr& responder, ApiResult<ReplyBody> result) {
@@ -200,6 +201,7 @@ class Gateway {
   size_t get_thread_count(size_t hosted_count) const { return config_.accounts_directory ? hosted_count : 1; }
 
   Result<> serve(const std::optional<wallet::KeyFile>& key_file) {
+    registry_.set_listing(!key_file);
     if (key_file) {
       Credentials credentials = TUVALO_TRY(read_or_create_credentials(config_.data_directory, *config_.key_file));
       only_account_ = TUVALO_TRY(host_.register_account(
@@ -223,6 +225,7 @@ class Gateway {
   Result<> watch_accounts_directory() {
     WorkerPool& pool = runtime_.create_pool("open", sync_thread_count, net::Priority::normal);
     TUVALO_TRY(host_.scan_directory(pool));
+    registry_.set_listing(false);
     for (bool has_failed = false; !shutdown_.wait_for(scan_interval);) {
       const Result<> scanned = host_.scan_directory(pool);
       if (!std::exchange(has_failed, !scanned) && !scanned) spdlog::warn("{}", scanned.error().message);
@@ -231,15 +234,32 @@ class Gateway {
   }
 
   void start_answering() {
-    store_validators(config_.data_directory, *client_options_.verifier);
-    query_loop_.post([this, urls = list_node_urls(config_, *client_options_.verifier)] {
+    client::ChainVerifier& verifier = *client_options_.verifier;
+    validator_addresses_ = list_addresses(verifier);
+    store_validators(config_.data_directory, verifier);
+    query_loop_.post([this, &verifier, urls = list_node_urls(config_, verifier)] {
       market_data_.start_backfill(backfill_loop_, urls);
-      market_data_.set_follower(follower_loop_, make_price_follower(urls, *client_options_.verifier));
+      market_data_.set_follower(
+          follower_loop_,
+          {create_clients(urls), std::bind_front(&client::ChainVerifier::verify_certificate, &verifier)});
     });
     router_.set_ready();
     spdlog::info("the gateway listens on {}", to_string(server_->get_address()));
     if (options_.on_ready)
       options_.on_ready(server_->get_address(), only_account_ != nullptr ? &only_account_->credentials : nullptr);
+  }
+
+  // The validators and their addresses can change with each epoch.
+  void follow_validators() {
+    const client::ChainVerifier& verifier = *client_options_.verifier;
+    const protocol::CommitteePtr committee = verifier.get_latest_committee();
+    if (validator_addresses_.empty() || std::exchange(followed_committee_, committee) == committee) return;
+    const std::vector<std::string> addresses = list_addresses(verifier);
+    if (std::exchange(validator_addresses_, addresses) == addresses) return;
+    query_loop_.post([this, &verifier] {
+      store_validators(config_.data_directory, verifier);
+      market_data_.set_node_urls(list_node_urls(config_, verifier));
+    });
   }
 
   void fail(const Error& error) {
@@ -254,6 +274,7 @@ class Gateway {
     };
     const auto on_markets = [this, is_first](const MarketsPtr& markets) {
       if (!is_first) return;
+      follow_validators();
       query_loop_.post(
           [this, markets, height = connection_.get_status().height] { market_data_.on_markets(markets, height); });
       if (reference_venue_) reference_venue_->set_markets(markets);
@@ -320,8 +341,10 @@ class Gateway {
                       connection->start();
                       return connection;
                     }};
-  Router router_{shared_, registry_, config_.get_max_unanswered_count()};
+  Router router_{shared_, registry_, config_.max_account_pending_requests};
   ServedAccount* only_account_ = nullptr;
+  protocol::CommitteePtr followed_committee_;
+  std::vector<std::string> validator_addresses_;  // Empty until start_answering().
   std::unique_ptr<net::HttpServer> server_;
   Result<> result_;
 };

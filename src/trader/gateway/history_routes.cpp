@@ -76,7 +76,7 @@ RowReader<Row> make_page_reader(const AccountService& account, const auto& store
 }
 
 // A cursor need not be any order's id, so an id that matches none stays as it is.
-ApiResult<LocalOrderId> resolve_order_id(AccountService& account, uint64_t local_or_chain_id) {
+ApiResult<LocalOrderId> resolve_cursor(AccountService& account, uint64_t local_or_chain_id) {
   if (local_or_chain_id == 0) return 0;
   const Order* order = TUVALO_TRY(account.find_order_by_any_id(local_or_chain_id));
   return order != nullptr ? order->id : local_or_chain_id;
@@ -116,7 +116,7 @@ ApiResult<RowReader<Trade>> select_trades(AccountService& account, const Paramet
                           page.first_id);
   }
   const uint64_t order_id = TUVALO_TRY(parameters.get_integer("orderId", UINT64_MAX, 0));
-  if (const Order* order = order_id != 0 ? TUVALO_TRY(account.find_order_by_any_id(order_id)) : nullptr)
+  if (const Order* order = order_id != 0 ? TUVALO_TRY(account.resolve_order_id(order_id)) : nullptr)
     return make_order_trades_reader(account, page, *order);
   RowQuery<Trade> query{page, [=](const Trade& trade) {
                           return (order_id == 0 || trade.order_id == order_id) &&
@@ -171,10 +171,11 @@ ApiResult<> check_order_fills(const std::vector<Order>& rows) {
 ApiResult<RowReader<Order>> make_order_reader(AccountService& account, Page page, RowKind kind,
                                               const std::function<bool(const Order&)>& is_match) {
   // Bots start paging from a small number such as 1, which can also be the chain id of another client's order.
-  if (page.first_id >= OrderStore::min_order_id) page.first_id = TUVALO_TRY(resolve_order_id(account, page.first_id));
+  if (page.first_id >= OrderStore::min_order_id) page.first_id = TUVALO_TRY(resolve_cursor(account, page.first_id));
   RowQuery<Order> query{page, [=](const Order& order) {
                           if (order.is_outage_acknowledged && !order.is_filled_size_known()) return false;
-                          return is_match(order) && page.contains(order.terms.market, order.id, order.create_time_ms);
+                          return is_match(order) && page.market.value_or(order.terms.market) == order.terms.market &&
+                                 page.overlaps(locate_row(order));
                         }};
   if (kind != RowKind::order) query.kind = kind;
   const auto& orders = account.get_store().get_orders();
@@ -215,7 +216,8 @@ auto make_open_order_selector(bool lists_triggers) {
     const OrderStore& store = account.get_store();
     const Market* market = TUVALO_TRY(account.get_markets()->find_symbol(parameters));
     const uint64_t requested_id = TUVALO_TRY(parameters.get_integer("algoId", UINT64_MAX, 0));
-    const uint64_t algo_id = TUVALO_TRY(resolve_order_id(account, requested_id));
+    const Order* requested = requested_id != 0 ? TUVALO_TRY(account.resolve_order_id(requested_id)) : nullptr;
+    const uint64_t algo_id = requested != nullptr ? requested->id : requested_id;
     std::vector<Order> orders;
     for (const LocalOrderId id : store.get_unended_ids()) {
       const Order& order = *store.find_order(id);

@@ -6,9 +6,11 @@
 
 namespace tuvalo::gateway {
 
-constexpr Duration backfill_timeout = 2s;
 // An hour takes up to 30 requests, so this bounds the load on the node.
 constexpr Duration backfill_interval = 250ms;
+// A node that is down or lags can have the missing hours later.
+constexpr Duration min_round_delay = 2s;
+constexpr Duration max_round_delay = 3600s;
 constexpr Duration follow_interval = 250ms;
 constexpr Duration block_wait_timeout = 3s;
 
@@ -35,26 +37,37 @@ void MarketDataService::start_backfill(TaskRunner& runner, const std::vector<std
   for (const auto& [key, rate] : history_.get_funding_rates()) missing_times_ms.erase(rate.time_ms);
   backfill_.emplace(std::move(missing_times_ms), (current_hour - MarketHistory::max_hour_count + 1) * hour_ms);
   backfilled_time_ms_ = backfill_->get_first_known_time_ms();
-  for (const std::string& url : node_urls) backfill_nodes_.emplace_back(url, backfill_timeout);
-  runner.post([this, &runner] { continue_backfill(runner); });
+  backfill_urls_ = node_urls;
+  backfill_runner_ = &runner;
+  runner.post([this] { continue_backfill(); });
 }
 
-void MarketDataService::continue_backfill(TaskRunner& runner) {
-  if (backfill_->is_done() && !backfill_nodes_.empty()) {
-    backfill_nodes_.pop_front();
-    backfill_->restore_unavailable_hours();
-  }
-  if (backfill_->is_done() || backfill_nodes_.empty()) return;
+void MarketDataService::set_node_urls(const std::vector<std::string>& node_urls) {
+  backfill_runner_->post([this, node_urls] { backfill_urls_ = node_urls; });
+  follower_runner_->post([this, node_urls] { follower_->set_nodes(create_clients(node_urls)); });
+}
+
+void MarketDataService::continue_backfill() {
+  if (backfill_nodes_.empty()) backfill_nodes_ = create_clients(backfill_urls_);
+  if (backfill_->is_done()) return;
+  bool is_node_done = true;
   if (Result<std::vector<FundingRate>> hour = backfill_->read_next_hour(backfill_nodes_.front())) {
     loop_.post([this, rates = std::move(*hour), first_time_ms = backfill_->get_first_known_time_ms()] {
       backfilled_time_ms_ = first_time_ms;
       for (const FundingRate& rate : rates) add_record(rate);
     });
+    is_node_done = backfill_->is_done();
   } else {
     spdlog::warn("cannot read funding rates from {}: {}", backfill_nodes_.front().get_url(), hour.error().message);
-    backfill_nodes_.pop_front();
   }
-  runner.post_after(backfill_interval, [this, &runner] { continue_backfill(runner); });
+  Duration delay = backfill_interval;
+  if (is_node_done) {
+    backfill_nodes_.pop_front();
+    backfill_->restore_unavailable_hours();
+  }
+  if (backfill_nodes_.empty())
+    delay = backfill_retry_delay_ = std::clamp(2 * backfill_retry_delay_, min_round_delay, max_round_delay);
+  backfill_runner_->post_after(delay, [this] { continue_backfill(); });
 }
 
 uint64_t MarketDataService::get_first_funding_time_ms() const {

@@ -19,8 +19,10 @@ class MarketDataService {
   MarketDataService(JournalEnvironment disk, TaskRunner& loop, const Clock& clock, StreamHub& streams);
 
   [[nodiscard]] Result<> start(const storage::Path& journal_directory);
-  // Reads the missing funding rates from the first of `node_urls` that answers. `runner` blocks meanwhile.
+  // Reads the missing funding rates from the nodes in turn, until it has all. `runner` blocks meanwhile.
   void start_backfill(TaskRunner& runner, const std::vector<std::string>& node_urls);
+  // Replaces the nodes of the backfill and the follower, which must both have been set.
+  void set_node_urls(const std::vector<std::string>& node_urls);
   // Call it before start().
   void set_observer(Upstream& observer) { candle_streams_.set_observer(observer); }
   // `follower` blocks `runner`. It sends its first request once a request or a stream needs a candle.
@@ -45,7 +47,7 @@ class MarketDataService {
   void read_blocks();
   void on_blocks(const std::optional<BlocksIndexed>& blocks);
   void add_record(const MarketHistory::Record& record);
-  void continue_backfill(TaskRunner& runner);
+  void continue_backfill();
   void publish_topic(const std::string& name, const Markets& markets, uint64_t now_ms);
   std::optional<json::object> describe_event(const MarketTopic& topic, const Market& market, uint64_t now_ms) const;
 
@@ -66,9 +68,12 @@ class MarketDataService {
   uint64_t next_waiter_id_ = 0;
   TaskRunner* follower_runner_ = nullptr;
   std::optional<PriceFollower> follower_;  // Used on `follower_runner_`.
-  // Used on the backfill's runner.
+  TaskRunner* backfill_runner_ = nullptr;
+  // Used on `backfill_runner_`.
+  std::vector<std::string> backfill_urls_;
+  Duration backfill_retry_delay_{};
   std::optional<FundingBackfill> backfill_;
-  std::deque<api::ApiClient> backfill_nodes_;
+  std::deque<api::ApiClient> backfill_nodes_;  // Those that this round has yet to ask.
 };
 
 }  // namespace tuvalo::gateway

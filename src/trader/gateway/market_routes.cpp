@@ -130,6 +130,7 @@ Route make_status_route() {
     status["sent_bundle_count"] = services.account.get_sent_bundle_count();
     return status;
   });
+  route.describes_account = true;
   return route;
 }
 

@@ -87,10 +87,12 @@ json::object describe_market(const Market& market) {
 
 json::object describe_premium_index(const Market& market, uint64_t now_ms) {
   const std::string price = format_price(market.status.oracle_price, market);
+  // Validators can announce a settlement price for a market in any other state, and a market's status lacks it.
+  const bool is_trading = market.status.state == protocol::MarketState::trading;
   return {{"symbol", market.parameters.name},
           {"markPrice", price},
           {"indexPrice", price},
-          {"estimatedSettlePrice", price},
+          {"estimatedSettlePrice", is_trading ? price : unknown_amount},
           {"lastFundingRate", format_funding_rate(market.status.funding_rate_ppb)},
           {"interestRate", "0.0000125"},
           {"isMarkStale", market.status.is_mark_stale},

@@ -42,11 +42,18 @@ void reply_with_order(AccountService& account, LocalOrderId id, Describe describ
   reply_when_durable(account, id, tl::unexpected(std::move(error)), reply);
 }
 
+// Clients send names of their own for an order whose name the gateway does not know. Only the name of another order is
+// then a conflict.
+bool has_other_name(AccountService& account, const Order& order, const std::string& name) {
+  const protocol::ClientOrderId chain_id = order.terms.client_order_id;
+  if (name == order.name || derive_chain_order_id(name) == chain_id) return false;
+  return derive_chain_order_id(order.name) == chain_id || account.resolve_order_name(name).value_or(nullptr) != nullptr;
+}
+
 // `missing_code` is the error for an order that the gateway does not know.
 ApiResult<const Order*> find_order(AccountService& account, const Parameters& parameters, ErrorCode missing_code) {
   const Market* market = TUVALO_TRY(account.get_markets()->find_symbol(parameters));
   const char* id_name = parameters.find("algoId") ? "algoId" : "orderId";
-  const OrderStore& store = account.get_store();
   const Order* order = nullptr;
   if (const auto name = parameters.find_any({"origClientOrderId", "clientAlgoId"}); name && !parameters.find(id_name)) {
     order = TUVALO_TRY(account.resolve_order_name(std::string(*name)));
@@ -54,17 +61,8 @@ ApiResult<const Order*> find_order(AccountService& account, const Parameters& pa
     if (order == nullptr || order->had_no_effect()) TUVALO_TRY(account.check_unused_names());
   } else {
     const uint64_t id = TUVALO_TRY(parameters.get_integer(id_name));
-    order = TUVALO_TRY(account.find_order_by_any_id(id));
-    if (order == nullptr && store.is_skipped_id(id)) {
-      return make_api_error(ErrorCode::outcome_unknown,
-                            "The journal has no record of order {} from before a restart. Use its client order id.",
-                            id);
-    }
-    if (order == nullptr) TUVALO_TRY(account.check_unevicted_id(id));
-    if (order == nullptr) TUVALO_TRY(account.check_unused_chain_id(id));
-    // Clients send names of their own for orders that others placed, so only the name of another order is a conflict.
-    if (order != nullptr && name && *name != order->name &&
-        account.resolve_order_name(std::string(*name)).value_or(nullptr) != nullptr) {
+    order = TUVALO_TRY(account.resolve_order_id(id));
+    if (order != nullptr && name && has_other_name(account, *order, std::string(*name))) {
       return make_api_error(ErrorCode::invalid_parameter, "'{}' and the client order id name different orders.",
                             id_name);
     }
@@ -279,7 +277,8 @@ ApiResult<> change_order(AccountService& account, const OrderChangeRequest& requ
 // Fails for an order that is known to have ended.
 ApiResult<const Order*> find_open_order(AccountService& account, const Parameters& parameters, ErrorCode missing_code) {
   const Order* order = TUVALO_TRY(find_order(account, parameters, missing_code));
-  if (!order->has_ended() || (order->status == OrderStatus::unknown && !order->has_recovered_fills)) return order;
+  const bool may_be_open = order->status == OrderStatus::unknown && !order->has_recovered_fills;
+  if (!order->has_ended() || (may_be_open && account.get_store().is_owner_of_chain_id(*order))) return order;
   return make_api_error(missing_code, "The order has ended: {}.", get_name(order->status));
 }
 
@@ -463,11 +462,14 @@ ApiResult<std::vector<OrderRequest>> parse_atomic_orders(const AccountService& a
 }
 
 // An order that has ended is cancelled all the same, so the result does not depend on when the gateway learned that.
+// The chain knows only chain ids, so that is refused if the cancel could end a retry with the same name.
 ApiResult<std::vector<Order>> parse_atomic_cancels(AccountService& account, const Parameters& request) {
   if (!request.find("cancelOrders")) return std::vector<Order>();
   const auto parse = [&](const Parameters& parameters) -> ApiResult<Order> {
     // -2011 would also say that no such order can appear, which needs a wait.
-    return *TUVALO_TRY(find_order(account, parameters, ErrorCode::invalid_parameter));
+    const Order& order = *TUVALO_TRY(find_order(account, parameters, ErrorCode::invalid_parameter));
+    if (account.get_store().is_owner_of_chain_id(order)) return order;
+    return make_api_error(ErrorCode::cancel_rejected, "The order has ended: {}.", get_name(order.status));
   };
   return parse_atomic_elements<Order>(request, "cancelOrders", "DELETE /fapi/v1/order", parse);
 }

@@ -42,8 +42,30 @@ uint64_t get_creation_time_ms(const UpdateSaved& record) {
 }
 
 // Paging by time needs creation times that never fall as ids rise.
-uint64_t clamp_creation_time(const std::map<LocalOrderId, Order>& orders, uint64_t time_ms) {
-  return orders.empty() ? time_ms : std::max(time_ms, orders.rbegin()->second.create_time_ms);
+void set_creation_time(Order& order, const std::map<LocalOrderId, Order>& earlier_orders, uint64_t time_ms) {
+  order.create_time_ms = std::max(time_ms, earlier_orders.empty() ? 0 : earlier_orders.rbegin()->second.create_time_ms);
+  if (order.create_time_ms > time_ms) order.start_time_ms = time_ms;
+}
+
+// Whether `listed`, which has no trigger once it has fired, cannot be the order that was sent with `sent`.
+bool has_other_terms(const PlaceOrder& listed, const PlaceOrder& sent) {
+  const auto tie_fixed_terms = [](const PlaceOrder& terms) {
+    return std::tie(terms.market, terms.side, terms.type, terms.time_in_force, terms.reduce_only, terms.peg_offset,
+                    terms.expiry_time_ms, terms.take_profit_price, terms.stop_loss_price);
+  };
+  return tie_fixed_terms(listed) != tie_fixed_terms(sent) ||
+         (listed.trigger != TriggerType::none &&
+          (listed.trigger != sent.trigger || listed.trigger_price != sent.trigger_price));
+}
+
+void set_terms(Order& order, const PlaceOrder& terms) {
+  order.terms = terms;
+  order.closes_position = closes_whole_position(terms);
+}
+
+// Another client's order with the same id can be accepted among the update's own events.
+bool is_duplicate(const OrderOutcome& outcome) {
+  return outcome.refusal == Refusal(TradingRefusal::duplicate_client_order_id);
 }
 
 // An event's remaining size gives the size of an order that may have been modified in a gap, once the fills are known.
@@ -202,11 +224,24 @@ void OrderStore::apply_record(const UpdateSaved& record) {
   const AccountUpdate& update = record.update;
   update_height_ = update.height;
   update_time_ms_ = record.block_time_ms;
-  for (const OrderOutcome& outcome : update.outcomes) apply_outcome(outcome, record);
+  std::multimap<size_t, CancelAll> cancels_by_end_index;
+  for (const OrderOutcome& outcome : update.outcomes) {
+    if (!is_duplicate(outcome)) apply_outcome(outcome, record);
+    const PendingAction* pending = outcome.refusal ? nullptr : actions_.find_action(outcome.order_id);
+    if (const auto* cancel =
+            pending != nullptr && pending->action ? std::get_if<CancelAll>(&*pending->action) : nullptr)
+      cancels_by_end_index.emplace(size_t{outcome.first_event_index} + outcome.event_count, *cancel);
+  }
+  const auto apply_cancels_before = [&](size_t index) {
+    while (!cancels_by_end_index.empty() && cancels_by_end_index.begin()->first <= index)
+      end_cancelled_orders(cancels_by_end_index.extract(cancels_by_end_index.begin()).mapped(), record);
+  };
   for (const PositionUpdate& position : update.positions) positions_[position.market] = position;
   size_t address_index = 0;
   size_t fill_index = 0;
-  for (const TradingEvent& event : update.events) {
+  for (size_t index = 0; index < update.events.size(); ++index) {
+    apply_cancels_before(index);
+    const TradingEvent& event = update.events[index];
     const bool has_note = get_cash_change(event).has_value();
     if (has_note) last_note_id_ = compute_note_id(last_note_id_, update.height);
     uint64_t trade_id = 0;
@@ -218,15 +253,41 @@ void OrderStore::apply_record(const UpdateSaved& record) {
           {trade_id, record.block_time_ms, update.height, *fill, notional, update.stealth_addresses.at(address_index)},
           record);
     } else {
-      apply_event(event, record);
+      apply_event(index, record);
     }
     if (!has_note) continue;
     ++address_index;
     add_incomes(event, record.block_time_ms, trade_id);
   }
+  apply_cancels_before(SIZE_MAX);
   for (const OrderOutcome& outcome : update.outcomes) {
+    if (is_duplicate(outcome)) apply_outcome(outcome, record);
     finish_action(outcome.order_id, outcome.refusal ? get_name(*outcome.refusal) : "");
   }
+}
+
+// A cancel-all takes effect at once, although a busy block defers its events.
+void OrderStore::end_cancelled_orders(const CancelAll& cancel, const UpdateSaved& record) {
+  for (auto next = unended_ids_.begin(); next != unended_ids_.end();) {
+    Order& order = orders_.at(*next++);
+    const CancelScope scope = order.awaits_trigger() ? CancelScope::triggers : CancelScope::resting;
+    if (order.status != OrderStatus::open || record.update.height <= order.snapshot_height ||
+        cancel.market.value_or(order.terms.market) != order.terms.market ||
+        (cancel.scope != CancelScope::all && cancel.scope != scope))
+      continue;
+    order.update_time_ms = record.block_time_ms;
+    end_order(order, OrderStatus::cancelled, get_name(CancelReason::cancel_all));
+  }
+}
+
+// `positions_` already has the sizes at the end of `update`.
+std::optional<Size> OrderStore::find_position_size(MarketId market, const AccountUpdate& update, size_t index) const {
+  for (const TradingEvent& event : std::span(update.events).subspan(index)) {
+    if (const auto* fill = std::get_if<FillEvent>(&event); fill != nullptr && fill->market == market)
+      return fill->side == Side::buy ? fill->position_size - fill->size : fill->position_size + fill->size;
+  }
+  const std::optional<PositionUpdate> position = find_position(market);
+  return position ? std::optional(position->size) : std::nullopt;
 }
 
 // `failure_reason` is empty unless the action is known to have had no effect.
@@ -264,11 +325,13 @@ void OrderStore::apply_outcome(const OrderOutcome& outcome, const UpdateSaved& r
   }
 }
 
-void OrderStore::apply_event(const TradingEvent& event, const UpdateSaved& record) {
+void OrderStore::apply_event(size_t index, const UpdateSaved& record) {
   const auto on_accepted = [&](const OrderAcceptedEvent& accepted) {
     const ClientOrderId id = accepted.order.client_order_id;
     adopt_order(accepted.order, get_creation_time_ms(record));
     if (Order* order = touch_order(id, record)) {
+      // Another client can have placed it, with the name of an order that this gateway sent without effect.
+      set_terms(*order, accepted.order);
       order->status = OrderStatus::open;
       order->reason.clear();
       report_change(ChangeKind::accepted, *order);
@@ -289,6 +352,11 @@ void OrderStore::apply_event(const TradingEvent& event, const UpdateSaved& recor
       // An order cannot be modified before it fires, but the chain resizes an attached one.
       order->is_price_unknown = false;
       order->is_size_unknown &= order->terms.is_attached;
+      if (order->closes_position) {
+        const std::optional<Size> size = find_position_size(order->terms.market, record.update, index);
+        order->terms.size = Size(std::abs(size.value_or(Size()).value));
+        order->is_size_unknown = !size;
+      }
       report_change(ChangeKind::triggered, *order);
     }
   };
@@ -304,7 +372,8 @@ void OrderStore::apply_event(const TradingEvent& event, const UpdateSaved& recor
     isolated_markets_.erase(settings.market);
     if (settings.mode == MarginMode::isolated) isolated_markets_.insert(settings.market);
   };
-  std::visit(Overloaded{on_accepted, on_modified, on_triggered, on_cancelled, on_settings, [](const auto&) {}}, event);
+  std::visit(Overloaded{on_accepted, on_modified, on_triggered, on_cancelled, on_settings, [](const auto&) {}},
+             record.update.events[index]);
 }
 
 void OrderStore::apply_trade(const Trade& new_trade, const UpdateSaved& record) {
@@ -318,8 +387,7 @@ void OrderStore::apply_trade(const Trade& new_trade, const UpdateSaved& record) 
   order->filled_notional += trade.notional;
   if (order->closes_position) order->terms.size = order->filled_size + fill.remaining_size;
   update_unknown_size(*order, fill.remaining_size);
-  if (fill.type == FillType::maker && !order->terms.peg_offset && std::exchange(order->is_price_unknown, false))
-    order->terms.price = fill.price;
+  if (fill.type == FillType::maker) order->deduce_price(fill.price);
   if (fill.remaining_size.value == 0) return end_order(*order, OrderStatus::filled, "", &trade);
   report_change(ChangeKind::traded, *order, &trade);
 }
@@ -327,7 +395,11 @@ void OrderStore::apply_trade(const Trade& new_trade, const UpdateSaved& record) 
 void OrderStore::link_trade(Trade& trade) {
   if (const std::optional<ClientOrderId> chain_id = trade.fill.client_order_id) {
     const Order* known = find_order_by_chain_id(*chain_id);
-    if ((known == nullptr || known->had_no_effect()) && !history_gaps_.empty()) known = &add_order_of_trade(trade);
+    // An order without an outcome can have had no effect, and another client can have used its name.
+    const bool is_other_order = known == nullptr || known->had_no_effect() ||
+                                (known->status == OrderStatus::unknown &&
+                                 (known->terms.market != trade.fill.market || known->terms.side != trade.fill.side));
+    if (is_other_order && !history_gaps_.empty()) known = &add_order_of_trade(trade);
     trade.order_id = known != nullptr ? known->id : *chain_id;
   } else if (has_started_numbering_) {
     add_forced_order(trade);
@@ -337,17 +409,16 @@ void OrderStore::link_trade(Trade& trade) {
 void OrderStore::add_forced_order(Trade& trade) {
   const FillEvent& fill = trade.fill;
   trade.order_id = identity_->next_order_id++;
-  const uint64_t create_time_ms = clamp_creation_time(orders_, trade.time_ms);
-  Order& order = orders_[trade.order_id];
-  order = {.terms = {0, fill.market, fill.side, fill.price, fill.size, TimeInForce::ioc, true},
-           .name = make_forced_name(trade),
-           .filled_size = fill.size,
-           .filled_notional = trade.notional,
-           .create_time_ms = create_time_ms,
-           .update_time_ms = trade.time_ms,
-           .timeline = {.height = trade.height},
-           .id = trade.order_id,
-           .forced_fill_type = fill.type};
+  Order added{.terms = {0, fill.market, fill.side, fill.price, fill.size, TimeInForce::ioc, true},
+              .name = make_forced_name(trade),
+              .filled_size = fill.size,
+              .filled_notional = trade.notional,
+              .update_time_ms = trade.time_ms,
+              .timeline = {.height = trade.height},
+              .id = trade.order_id,
+              .forced_fill_type = fill.type};
+  set_creation_time(added, orders_, trade.time_ms);
+  Order& order = orders_[trade.order_id] = std::move(added);
   ids_by_name_[order.name] = order.id;
   end_order(order, OrderStatus::filled, "", &trade);
 }
@@ -368,6 +439,8 @@ Order& OrderStore::adopt_order(const PlaceOrder& terms, uint64_t time_ms) {
   if (order.status == OrderStatus::pending || order.is_type_unknown ||
       order.reason == get_name(TradingRefusal::duplicate_client_order_id)) {
     order.terms = terms;
+  } else if (order.status == OrderStatus::unknown && has_other_terms(terms, order.terms)) {
+    set_terms(order, terms);
   }
   if (order.status == OrderStatus::unknown) reopen_order(order);
   order.is_queued = order.is_price_unknown = order.is_size_unknown = order.is_type_unknown = false;
@@ -386,19 +459,19 @@ void OrderStore::reopen_order(Order& order) {
 Order& OrderStore::add_order(const PlaceOrder& terms, std::string name, uint64_t time_ms) {
   const LocalOrderId id = has_started_numbering_ ? identity_->next_order_id++ : terms.client_order_id;
   if (!has_started_numbering_ && orders_.erase(id) > 0) std::erase(ended_ids_, id);
-  const Order* earlier = find_order_by_chain_id(terms.client_order_id);
+  Order* earlier = find_mutable_order(terms.client_order_id);
   unlisted_chain_ids_.erase(terms.client_order_id);
   ids_by_name_[name] = id;
   ids_by_chain_id_[terms.client_order_id] = id;
   unended_ids_.insert(unended_ids_.end(), id);
   Order order{.terms = terms,
               .name = std::move(name),
-              .create_time_ms = clamp_creation_time(orders_, time_ms),
               .update_time_ms = time_ms,
               .id = id,
               .closes_position = closes_whole_position(terms)};
+  set_creation_time(order, orders_, time_ms);
   if (earlier != nullptr) {
-    order.pending_cancel_count = earlier->pending_cancel_count;
+    order.pending_cancel_count = std::exchange(earlier->pending_cancel_count, 0);
     order.blocked_height = earlier->blocked_height;
   }
   return orders_.emplace_hint(orders_.end(), id, std::move(order))->second;
@@ -456,6 +529,13 @@ void OrderStore::build_indexes() {
     ids_by_name_[order.name] = id;
     if (!order.forced_fill_type) ids_by_chain_id_[order.terms.client_order_id] = id;
     if (!order.has_ended()) unended_ids_.insert(id);
+    order.pending_cancel_count = 0;
+  }
+  // Checkpoints up to format 6 can count cancels that have ended.
+  for (const PendingAction& pending : actions_.list_actions()) {
+    const auto* cancel = pending.action ? std::get_if<CancelOrder>(&*pending.action) : nullptr;
+    if (Order* order = cancel != nullptr ? find_mutable_order(cancel->client_order_id) : nullptr)
+      ++order->pending_cancel_count;
   }
 }
 
@@ -501,6 +581,12 @@ bool OrderStore::is_unseen_name(std::string_view name) const {
   return unseen_chain_ids_.contains(derive_chain_order_id(name)) || (number && unseen_chain_ids_.contains(*number));
 }
 
+bool OrderStore::is_owner_of_chain_id(const Order& order) const {
+  if (order.had_no_effect() || order.forced_fill_type) return false;
+  const Order* latest = find_order_by_chain_id(order.terms.client_order_id);
+  return latest == nullptr || latest->id == order.id || latest->had_no_effect();
+}
+
 bool OrderStore::is_blocked_id(ClientOrderId id, Height height) const {
   const Order* order = find_order_by_chain_id(id);
   if (order == nullptr || (!order->had_no_effect() && !order->is_queued)) return false;
@@ -539,7 +625,7 @@ void OrderStore::encode_to(Encoder& encoder) const {
                 has_forgotten_names_, min_note_id_, last_note_id_, has_added_earlier_history_gap_, evicted_rows_,
                 misdated_orders_);
   actions_.encode_bundles(encoder);
-  encoder.write(acknowledged_batch_count_, batch_id_sum_);
+  encoder.write(acknowledged_batch_count_, batch_id_sum_, unknown_attachments_);
 }
 
 void OrderStore::decode_from(Decoder& decoder) {
@@ -574,6 +660,7 @@ void OrderStore::decode_from(Decoder& decoder) {
   }
   if (decoder.get_format_version() >= 5) actions_.decode_bundles(decoder);
   if (decoder.get_format_version() >= 6) decoder.read(acknowledged_batch_count_, batch_id_sum_);
+  if (decoder.get_format_version() >= 7) decoder.read(unknown_attachments_);
   build_indexes();
 }
 

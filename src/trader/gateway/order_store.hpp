@@ -66,8 +66,8 @@ struct Order {
   std::optional<protocol::Height> missed_after_height{};
   bool is_acceptance_unknown = false;  // The status is `unknown`, and the order may have had no effect.
   bool is_queued = false;              // The status is `pending`, and the order has not been sent.
-  uint32_t pending_cancel_count = 0;
-  protocol::Height blocked_height{};  // Up to it, a refused cancel would cancel another order with the same chain id.
+  uint32_t pending_cancel_count = 0;   // Zero unless it is the latest order with its chain id.
+  protocol::Height blocked_height{};   // Up to it, a refused cancel would cancel another order with the same chain id.
   // Each is set while a modify in a history gap may have changed that value of `terms`.
   bool is_price_unknown = false;
   bool is_size_unknown = false;
@@ -75,11 +75,13 @@ struct Order {
   bool is_type_unknown = false;         // It is known only from its fills, which give the market and the side.
   bool has_recovered_fills = false;     // The status is `unknown`, and the statement has given the fills.
   bool is_outage_acknowledged = false;  // The trader does without what the gateway lacks of this order.
+  // Present if the order began at this earlier time, and `create_time_ms` was raised to that of a lower id.
+  std::optional<uint64_t> start_time_ms{};
   TUVALO_FIELDS(terms, name, status, reason, is_triggered, filled_size, filled_notional, create_time_ms, update_time_ms,
                 snapshot_height, timeline, since_format<2>, id, forced_fill_type, closes_position,
                 is_notional_estimated, since_format<3>, missed_after_height, is_acceptance_unknown, is_queued,
                 pending_cancel_count, blocked_height, is_price_unknown, is_size_unknown, remaining_size,
-                is_type_unknown, has_recovered_fills, is_outage_acknowledged)
+                is_type_unknown, has_recovered_fills, is_outage_acknowledged, since_format<7>, start_time_ms)
 
   bool operator==(const Order&) const = default;
   bool is_cancelled_before_arrival() const {
@@ -98,6 +100,10 @@ struct Order {
     return (status != OrderStatus::unknown || has_recovered_fills) && !missed_after_height;
   }
   bool is_filled_notional_known() const { return is_filled_size_known() && !is_notional_estimated; }
+  // A maker fills at its own price, unless it is pegged.
+  void deduce_price(protocol::Price maker_price) {
+    if (!is_type_unknown && !terms.peg_offset && std::exchange(is_price_unknown, false)) terms.price = maker_price;
+  }
   bool has_ended() const { return status > OrderStatus::open; }
   bool awaits_trigger() const { return terms.trigger != protocol::TriggerType::none && !is_triggered; }
 };
@@ -137,7 +143,9 @@ struct HistoryGap {
 inline protocol::MarketId get_market_id(const Order& order) { return order.terms.market; }
 inline protocol::MarketId get_market_id(const Trade& trade) { return trade.fill.market; }
 inline protocol::MarketId get_market_id(const Income& income) { return income.market.value_or(0); }
-inline MissingRows locate_row(const Order& order) { return MissingRows::locate_row(order.id, order.create_time_ms); }
+inline MissingRows locate_row(const Order& order) {
+  return {order.start_time_ms.value_or(order.create_time_ms), order.create_time_ms, order.id - 1, order.id};
+}
 inline MissingRows locate_row(const Trade& trade) { return MissingRows::locate_row(trade.id, trade.time_ms); }
 inline MissingRows locate_row(const Income& income) { return MissingRows::locate_row(income.id, income.time_ms); }
 
@@ -391,7 +399,7 @@ class OrderStore {
   // No gateway has given out a lower id.
   static constexpr LocalOrderId min_order_id = uint64_t{1} << 48;
   // Of checkpoints and of the archive's pages. A checkpoint of format 1 has no version, and starts with a boolean.
-  static constexpr uint8_t format_version = 6;
+  static constexpr uint8_t format_version = 7;
   // Releases up to 0.5.0 evicted the ended orders and the trades beyond it, and the incomes beyond twice as many.
   static constexpr size_t former_row_limit = 100'000;
   static constexpr size_t max_unlisted_id_count = 100'000;
@@ -453,8 +461,10 @@ class OrderStore {
   // Present if orders began and ended in a history gap, and only their ids are known.
   std::optional<MissingRows> find_unlisted_orders() const;
   // Present if the store has orders that began in a history gap. Their creation times are those at which the store
-  // learned of them, so both the true and the listed times are in this range.
+  // learned of them, so both the true and the listed times are in this range. Any of them may be a fired trigger order.
   const std::optional<MissingRows>& find_misdated_orders() const { return misdated_orders_; }
+  // By market, where the attached orders would be of the entries that are known only from their fills.
+  const std::map<protocol::MarketId, MissingRows>& get_unknown_attachments() const { return unknown_attachments_; }
   const EvictedRows& get_evicted_rows() const { return evicted_rows_; }
   LostOrders get_lost_orders() const { return lost_orders_; }
   // Whether an earlier release dropped or lost the names of orders. HistoryGapsAcknowledged clears it.
@@ -463,6 +473,8 @@ class OrderStore {
   bool is_skipped_id(LocalOrderId id) const;
   // Whether only a release up to 0.4.0 can have given out `id`, in records that this journal lacks.
   bool is_lost_trade_id(uint64_t id) const;
+  // Whether an action with the chain id of `order` can affect no other order.
+  bool is_owner_of_chain_id(const Order& order) const;
   // Whether a cancel of an earlier order with this chain id could cancel one that is sent at `height`.
   bool is_blocked_id(protocol::ClientOrderId id, protocol::Height height) const;
   // Whether the orders may be out of date until the next UsedIdsLoaded and AccountLoaded.
@@ -512,7 +524,8 @@ class OrderStore {
   void add_unlisted_ids(const UsedIdsLoaded& record);
   void add_earlier_unlisted_ids(uint64_t end_time_ms);
   // For an order that began in one of `history_gaps_`.
-  void add_misdated_order(const Order& order);
+  void add_order_of_gap(Order& order);
+  void add_unlisted_attachments(const Order& entry, const HistoryGap& gap);
   void add_unrecorded_evictions();
   // For a trade of an order that began in a history gap.
   const Order& add_order_of_trade(const Trade& trade);
@@ -525,7 +538,11 @@ class OrderStore {
   void reopen_order(Order& order);
   Order* find_mutable_order(protocol::ClientOrderId chain_id);
   void apply_outcome(const protocol::OrderOutcome& outcome, const UpdateSaved& record);
-  void apply_event(const protocol::TradingEvent& event, const UpdateSaved& record);
+  void apply_event(size_t index, const UpdateSaved& record);
+  void end_cancelled_orders(const protocol::CancelAll& cancel, const UpdateSaved& record);
+  // The size of the position in `market` before the event `index`.
+  std::optional<protocol::Size> find_position_size(protocol::MarketId market, const protocol::AccountUpdate& update,
+                                                   size_t index) const;
   void apply_trade(const Trade& new_trade, const UpdateSaved& record);
   void add_incomes(const protocol::TradingEvent& event, uint64_t time_ms, uint64_t trade_id);
   void link_trade(Trade& trade);
@@ -582,6 +599,7 @@ class OrderStore {
   std::optional<MissingRows> misdated_orders_;
   uint64_t acknowledged_batch_count_ = 0;
   uint64_t batch_id_sum_ = 0;  // Of the archived batches, modulo 2^64.
+  std::map<protocol::MarketId, MissingRows> unknown_attachments_;
 
   std::set<LocalOrderId> unended_ids_;
   boost::unordered_flat_map<std::string, LocalOrderId> ids_by_name_;

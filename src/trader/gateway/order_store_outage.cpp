@@ -114,8 +114,8 @@ void OrderStore::apply_record(const EarlierHistoryMissed& record) {
   if (!incomes_.empty()) gap.end_time_ms = std::min(gap.end_time_ms, incomes_.front().time_ms);
   history_gaps_.insert(history_gaps_.begin(), gap);
   add_earlier_unlisted_ids(gap.end_time_ms);
-  for (const auto& [id, order] : orders_) {
-    if (order.snapshot_height == gap.last_height) add_misdated_order(order);
+  for (auto& [id, order] : orders_) {
+    if (order.snapshot_height == gap.last_height) add_order_of_gap(order);
   }
 }
 
@@ -123,11 +123,13 @@ void OrderStore::apply_record(const RowsEvicted& record) {
   for (const auto& [key, range] : record.rows.ranges) evicted_rows_.add_range(key, range);
 }
 
-void OrderStore::add_misdated_order(const Order& order) {
+void OrderStore::add_order_of_gap(Order& order) {
+  order.start_time_ms.reset();
   const auto gap = std::ranges::find(history_gaps_, false, &HistoryGap::is_acknowledged);
   if (gap == history_gaps_.end()) return;
   const MissingRows range{gap->start_time_ms, order.create_time_ms};
   misdated_orders_.emplace(misdated_orders_.value_or(range)).merge(range);
+  add_unlisted_attachments(order, *gap);
 }
 
 void OrderStore::apply_record(const AccountLoaded& record) {
@@ -143,10 +145,16 @@ void OrderStore::apply_record(const AccountLoaded& record) {
     positions_[position.market] = {position.market, position.size, position.entry_notional};
     if (position.mode == MarginMode::isolated) isolated_markets_.insert(position.market);
   }
+  const auto gap = std::ranges::find(history_gaps_, false, &HistoryGap::is_acknowledged);
+  for (const auto& [id, order] : orders_) {
+    const bool may_have_begun_in_gap = order.missed_after_height && order.timeline.submit_time_us != 0 &&
+                                       order.timeline.height == Height() && order.snapshot_height == Height();
+    if (may_have_begun_in_gap && gap != history_gaps_.end()) add_unlisted_attachments(order, *gap);
+  }
   for (const auto& [terms, filled_size] : view.open_orders) {
     const bool is_new = find_order_by_chain_id(terms.client_order_id) == nullptr;
     Order& order = adopt_order(terms, time_ms);
-    if (is_new) add_misdated_order(order);
+    if (is_new) add_order_of_gap(order);
     order.status = OrderStatus::open;
     order.is_triggered = order.terms.trigger != terms.trigger;
     order.terms.price = terms.price;
@@ -171,6 +179,7 @@ void OrderStore::apply_record(const HistoryGapsAcknowledged& /*record*/) {
   evicted_rows_ = {};
   acknowledged_batch_count_ = archived_batch_count_;
   misdated_orders_.reset();
+  unknown_attachments_.clear();
   has_forgotten_names_ = false;
 }
 
@@ -184,14 +193,14 @@ const Order& OrderStore::add_order_of_trade(const Trade& trade) {
   order.reason = outcome_unavailable_reason;
   unended_ids_.erase(order.id);
   ended_ids_.push_back(order.id);
+  add_order_of_gap(order);
   return order;
 }
 
 void OrderStore::apply_record(const HistoryRecovered& record) {
   const LocalOrderId first_new_id = get_next_order_id();
   for (const HistoryGap& gap : history_gaps_) fill_history_gap(gap, record.entries);
-  for (auto added = orders_.lower_bound(first_new_id); added != orders_.end(); ++added)
-    add_misdated_order(added->second);
+  for (auto added = orders_.lower_bound(first_new_id); added != orders_.end(); ++added) add_order_of_gap(added->second);
   history_gaps_.clear();
   // The orders that were just added have all their fills in the gaps.
   for (const auto& [entry, notional, note_id, fill_number] : record.entries) {
@@ -240,8 +249,7 @@ void OrderStore::set_order_fills(Order& order, const HistoryRecovered::OrderFill
   const OrderStatus status = deduce_status(order, fills);
   if (status == OrderStatus::unknown) return;
   if (status == OrderStatus::filled) order.terms.size = fills.size;
-  if (fills.last_maker_price && !order.terms.peg_offset && std::exchange(order.is_price_unknown, false))
-    order.terms.price = *fills.last_maker_price;
+  if (fills.last_maker_price) order.deduce_price(*fills.last_maker_price);
   order.is_size_unknown = order.closes_position && status != OrderStatus::filled;
   order.has_recovered_fills = false;
   order.status = status;

@@ -43,9 +43,9 @@ TEST_F(OutageTest, ACompletingFillShowsThatARestingOrderFilled) {
   HistoryRecovered::OrderFills fills{1, Size(5)};
   fills.set_last_fill(note);
   store.apply(HistoryRecovered{{{{.height = height, .note = note}}}, {fills}});
-  // The second began in the gap.
-  for (const LocalOrderId id : {1, 2})
-    EXPECT_EQ(describe_outcome(id), (json::array{"FILLED", "100.5", "0.005", "0.005"}));
+  EXPECT_EQ(describe_outcome(1), (json::array{"FILLED", "100.5", "0.005", "0.005"}));
+  // The second began in the gap, and may be a pegged order with another limit.
+  EXPECT_EQ(describe_outcome(2), (json::array{"FILLED", nullptr, "0.005", "0.005"}));
 }
 
 // tests/gateway/gateway_long_absence.test.js checks that validators still hold such an update after a long absence.

@@ -77,6 +77,21 @@ void OrderStore::add_earlier_unlisted_ids(uint64_t end_time_ms) {
   if (unlisted_chain_ids_.size() > earlier_count) unlisted_orders_.merge(range);
 }
 
+// The chain does not record the ids of attached orders, and the statement shows only those that filled.
+void OrderStore::add_unlisted_attachments(const Order& entry, const HistoryGap& gap) {
+  if (entry.terms.client_order_id >= first_attached_order_id) return;
+  const MissingRows range{gap.start_time_ms, history_gaps_.back().end_time_ms, entry.id - 1, get_next_order_id()};
+  if (entry.is_type_unknown) unknown_attachments_.try_emplace(entry.terms.market, range).first->second.merge(range);
+  for (const auto& [trigger, price] : {std::pair(TriggerType::take_profit, entry.terms.take_profit_price),
+                                       std::pair(TriggerType::stop, entry.terms.stop_loss_price)}) {
+    const ClientOrderId id = get_attached_order_id(entry.terms.client_order_id, trigger);
+    if (price == Price() || find_order_by_chain_id(id) != nullptr) continue;
+    if (unlisted_chain_ids_.empty()) unlisted_orders_ = range;
+    unlisted_orders_.merge(range);
+    unlisted_chain_ids_.insert(unlisted_chain_ids_.size() < max_unlisted_id_count ? id : forgotten_ids_marker);
+  }
+}
+
 // The order expired before `record` was read.
 void OrderStore::resolve_acceptance(Order& order, const UsedIdsLoaded& record) {
   const ClientOrderId id = order.terms.client_order_id;

@@ -13,8 +13,21 @@ constexpr uint64_t retained_block_count = 512;
 constexpr uint64_t max_node_lag_block_count = 20;
 // After this many reads, the follower tries the first node again.
 constexpr uint64_t preference_read_count = 256;
+constexpr Duration node_timeout = 2s;
 
 }  // namespace
+
+std::deque<api::ApiClient> create_clients(const std::vector<std::string>& node_urls) {
+  std::deque<api::ApiClient> nodes;
+  for (const std::string& url : node_urls) nodes.emplace_back(url, node_timeout);
+  return nodes;
+}
+
+void PriceFollower::set_nodes(std::deque<api::ApiClient> nodes) {
+  nodes_ = std::move(nodes);
+  node_index_ = failure_count_ = 0;
+  is_pruned_ = false;
+}
 
 std::optional<BlocksIndexed> PriceFollower::read_blocks(Height last_height, Height head_height) {
   const auto subtract_from_head = [&](uint64_t count) { return head_height - std::min(head_height.value, count); };

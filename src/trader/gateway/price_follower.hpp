@@ -7,6 +7,8 @@
 
 namespace tuvalo::gateway {
 
+std::deque<api::ApiClient> create_clients(const std::vector<std::string>& node_urls);
+
 // Not thread-safe.
 class PriceFollower {
  public:
@@ -21,6 +23,7 @@ class PriceFollower {
   PriceFollower(std::deque<api::ApiClient> nodes, CertificateCheck verify_certificate)
       : nodes_(std::move(nodes)), verify_certificate_(std::move(verify_certificate)) {}
 
+  void set_nodes(std::deque<api::ApiClient> nodes);
   // Sends one request for the blocks above `last_height`, which is zero at first. If those are too many, or are pruned,
   // it skips to later ones. `head_height` is verified. Empty if the node has no such block or fails.
   std::optional<BlocksIndexed> read_blocks(protocol::Height last_height, protocol::Height head_height);

@@ -34,7 +34,9 @@ const Route* Router::find_route(std::string_view name) const {
 ApiResult<ServedAccount*> Router::find_account(Access access, std::optional<std::string_view> api_key,
                                                std::string_view source) const {
   if (ServedAccount* account = registry_.find_account(api_key)) return account;
-  if (access == Access::open) return only_account_;
+  if (access == Access::open) return nullptr;
+  if (registry_.is_expected(api_key))
+    return make_api_error(ErrorCode::unavailable, "The gateway is loading the account.");
   return make_api_error(ErrorCode::not_authorized, "The {} is missing or not this gateway's key.", source);
 }
 
@@ -75,6 +77,7 @@ void Router::start(const Route& route, ServedAccount* account, Parameters parame
                                   lane.max_unanswered_count));
     }
   }
+  if (account == nullptr && route.describes_account) account = only_account_;
   lane.loop.post([this, &route, account, parameters = std::move(parameters), reply = std::move(reply)] {
     const ApiResult<> started = account == nullptr ? route.public_handler(public_services_, parameters, reply)
                                                    : account->service.admit_request().and_then([&] {

@@ -12,9 +12,10 @@ namespace tuvalo::gateway {
 // Thread-safe.
 class Router {
  public:
+  // `max_unanswered_count` is that of all requests without an API key, which never use an account's share.
   Router(const SharedServices& shared, const AccountRegistry& registry, size_t max_unanswered_count);
 
-  // Requests without an API key then go to `account`. Call it before the server starts.
+  // A route that `describes_account` then describes `account` without an API key. Call it before the server starts.
   void set_only_account(ServedAccount& account) { only_account_ = &account; }
   // The account of `api_key`, which the request has in `source`. Null if `access` needs none and the key names none.
   [[nodiscard]] ApiResult<ServedAccount*> find_account(Access access, std::optional<std::string_view> api_key,

@@ -44,6 +44,7 @@ struct Route {
   Access access = Access::signature;
   Handler handler;
   PublicHandler public_handler{};    // With Access::open, for a request that names no account.
+  bool describes_account = false;    // With Access::open: `handler` tells more than `public_handler`.
   ParameterNames parameter_names{};  // set by the Router
 };
 

@@ -58,6 +58,24 @@ void AccountRegistry::remove(ServedAccount& account) {
   account.stream.remove_from_hub();
 }
 
+void AccountRegistry::add_expected_key(std::string_view api_key) {
+  const std::lock_guard lock(mutex_);
+  expected_keys_.insert(hash_api_key(api_key));
+}
+
+void AccountRegistry::remove_expected_key(std::string_view api_key) {
+  const std::lock_guard lock(mutex_);
+  expected_keys_.extract(hash_api_key(api_key));
+}
+
+bool AccountRegistry::is_expected(std::optional<std::string_view> api_key) const {
+  if (!api_key) return false;
+  if (is_listing_) return true;
+  const crypto::Hash key = hash_api_key(*api_key);
+  const std::shared_lock lock(mutex_);
+  return expected_keys_.contains(key) || accounts_by_key_.contains(key);
+}
+
 ServedAccount* AccountRegistry::find_account(std::optional<std::string_view> api_key) const {
   if (!api_key) return nullptr;
   const crypto::Hash key = hash_api_key(*api_key);

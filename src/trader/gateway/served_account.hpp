@@ -1,6 +1,7 @@
 // Everything that belongs to one API key. A request reaches an account only through the registry, by that key.
 #pragma once
 
+#include <set>
 #include <shared_mutex>
 
 #include "gateway/fair_runner.hpp"
@@ -59,8 +60,18 @@ class AccountRegistry {
   // Null for an unknown key. The lookup is by a hash, so its duration does not show a key's prefix.
   ServedAccount* find_account(std::optional<std::string_view> api_key) const;
 
+  // While it is set, any key may belong to an account that has yet to be found.
+  void set_listing(bool is_listing) { is_listing_ = is_listing; }
+  // An account with this key is being opened or reloaded. The calls of the two must be paired.
+  void add_expected_key(std::string_view api_key);
+  void remove_expected_key(std::string_view api_key);
+  // Whether an account with this key is registered, or may soon be.
+  bool is_expected(std::optional<std::string_view> api_key) const;
+
  private:
+  std::atomic<bool> is_listing_ = false;
   mutable std::shared_mutex mutex_;
+  std::multiset<crypto::Hash> expected_keys_;
   std::map<crypto::Hash, ServedAccount*> accounts_by_key_;
 };
 

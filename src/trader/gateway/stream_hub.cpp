@@ -139,7 +139,7 @@ UserStream* StreamHub::find_user_stream(const std::string& listen_key) const {
 ApiResult<> StreamHub::subscribe(const ConnectionPtr& connection, const std::vector<std::string>& topics) {
   const std::set<std::string> added(topics.begin(), topics.end());
   const auto make_limit_error = [] {
-    return make_api_error(ErrorCode::invalid_parameter, "A connection can have at most {} streams.", max_topic_count);
+    return make_api_error(ErrorCode::too_many_requests, "A connection can have at most {} streams.", max_topic_count);
   };
   if (added.size() > max_topic_count) return make_limit_error();
   for (const std::string& topic : topics) {
