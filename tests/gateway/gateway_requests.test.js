@@ -135,7 +135,8 @@ test("S17: requests without an API key have a limit of their own, which the acco
   await once(venue, "listening");
   await stopProcess(gateway);
   const settings = `reference_url = "http://127.0.0.1:${venue.address().port}"\nmax_account_pending_requests = 1\n`;
-  await writeFile(gateway.config_file, settings + (await readFile(gateway.config_file, "utf8")));
+  const config = await readFile(gateway.config_file, "utf8");
+  await writeFile(gateway.config_file, settings + config.replace(/^max_account_pending_requests.*$/m, ""));
   await runWithNode("gateway", gateway.config_file, async () => {
     await gateway.waitForState("live");
     const fetchDepthCode = async () => (await (await fetch(`${gateway.url}/fapi/v1/depth?symbol=BTCUSDC`)).json()).code;

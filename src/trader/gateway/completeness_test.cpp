@@ -127,7 +127,9 @@ TEST_P(GapTest, EachListHasEveryRowOrFails) {
     SCOPED_TRACE(activity.name);
     pass_gap(activity);
     EXPECT_THAT(list_incomplete_lists(), testing::Contains(RowKind::transfer));
-    if (activity.has_used_id) EXPECT_THAT(list_incomplete_lists(), testing::SizeIs(6));
+    if (activity.has_used_id) {
+      EXPECT_THAT(list_incomplete_lists(), testing::SizeIs(6));
+    }
     HistoryRecovered record;
     if (activity.fill_type) {
       const Note note{.fill_type = *activity.fill_type, .size = Size(1), .client_order_id = 7};
