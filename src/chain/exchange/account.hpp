@@ -31,6 +31,8 @@ struct Position {
   OrderList reduce_only_orders;
   uint32_t cancelled_list_count = 0;  // Lists that await removal. Their orders are compared with the generations above.
 
+  uint32_t jump_count = 0;  // The market's when the position last grew. snapshot.cpp encodes it.
+
   bool is_isolated() const { return mode == protocol::MarginMode::isolated; }
   int64_t get_lots() const { return std::abs(size); }
   // Requires an open position.
@@ -55,15 +57,16 @@ struct Margins {
   Wide initial = 0;
   Wide maintenance = 0;
   Wide held = 0;         // The part of `equity` that backs no withdrawal and no new risk. See compute_held_equity().
+  Wide held_loss = 0;    // The part of `held` whose price is known. See compute_held_loss().
   Wide kept_profit = 0;  // The part of `held` that pays for no loss either. See compute_kept_profit().
 
   Margins operator+(const Margins& other) const {
-    return {equity + other.equity, initial + other.initial, maintenance + other.maintenance, held + other.held,
-            kept_profit + other.kept_profit};
+    return {equity + other.equity, initial + other.initial,     maintenance + other.maintenance,
+            held + other.held,     held_loss + other.held_loss, kept_profit + other.kept_profit};
   }
   Margins operator-(const Margins& other) const {
-    return {equity - other.equity, initial - other.initial, maintenance - other.maintenance, held - other.held,
-            kept_profit - other.kept_profit};
+    return {equity - other.equity, initial - other.initial,     maintenance - other.maintenance,
+            held - other.held,     held_loss - other.held_loss, kept_profit - other.kept_profit};
   }
   // The equity that the group's losses must leave. `kept_profit_limit` is that of its account.
   Wide get_floor(int64_t kept_profit_limit) const { return std::min<Wide>(kept_profit, kept_profit_limit); }
@@ -147,8 +150,8 @@ struct alignas(64) Account {
   Positions positions;
   UsedIds used_ids;
 
-  int64_t liquidation_priority = no_level;  // This account's key in the liquidation queue.
   Wide cash = 0;                            // Cross cash. It is negative after unrealized profit was withdrawn.
+  int64_t liquidation_priority = no_level;  // This account's key in the liquidation queue.
   int64_t isolated_collateral = 0;          // Derived by set_isolated_margin().
   // The kept profit that the cross equity covered when its marks froze. Later gains and deposits do not raise it.
   int64_t kept_profit_limit = 0;
@@ -161,8 +164,8 @@ struct alignas(64) Account {
   uint16_t protective_count = 0;         // They are part of `trigger_count`.
   uint16_t cancelled_trigger_count = 0;  // They await removal, and are not part of `trigger_count`.
   bool is_liquidating = false;           // For the cross positions.
-  bool is_in_review_queue = false;
-  bool has_maker_protection = false;  // In any market.
+  bool is_in_review_queue : 1 = false;
+  bool has_maker_protection : 1 = false;  // In any market.
 
   void set_isolated_margin(Position& position, Wide margin) {
     constexpr auto max_term = static_cast<int64_t>(max_money / max_market_count);

@@ -56,4 +56,17 @@ class VenueTest : public testing::Test, public TestVenue {
   }
 };
 
+// Runs a test in protocol version 4, which keeps its bugs so that its blocks replay, and in the latest version.
+class VersionedVenueTest : public VenueTest, public testing::WithParamInterface<protocol::ProtocolVersion> {
+ protected:
+  VersionedVenueTest() { exchange.set_version(GetParam()); }
+
+  template <class T>
+  static T select_by_version(T version_4_value, T latest_value) {
+    return GetParam() == 4 ? version_4_value : latest_value;
+  }
+};
+
+inline const auto live_versions = testing::Values(protocol::ProtocolVersion{4}, protocol::latest_protocol_version);
+
 }  // namespace tuvalo::exchange

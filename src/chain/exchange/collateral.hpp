@@ -58,6 +58,12 @@ int64_t compute_step_limit(const State& state, Account& account, StepKind kind);
 // Takes `step_count` from the account's own steps first, and the rest from the block's shared steps.
 void charge_steps(State& state, Account& account, int64_t step_count, StepKind kind);
 
+// The height by which an attempt is repeated, if repeating it in every block takes `required_notional`. Dividing a
+// position among accounts or orders therefore gains no attempts.
+inline uint64_t compute_retry_deadline(const State& state, Wide required_notional, Wide notional) {
+  return state.height + clamp_to(required_notional / std::max<Wide>(notional, 1), 0, max_retry_delay_blocks);
+}
+
 // Charges the block's liquidation work for valuing a counterparty, once per block.
 inline void charge_valuation(State& state, Account& account) {
   if (std::exchange(state.get_block_work(account).is_valuation_charged, true)) return;

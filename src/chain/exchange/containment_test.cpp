@@ -195,9 +195,10 @@ TEST_F(Containment, PausedPriceSetsNoFundingPayment) {
   trade(trader, maker, 10, 100);
   advance_block(5'000);
   advance_block();
-  report_in_pause(10'000);
   const int64_t rate_ppb = settle_funding_rate_ppb();
   ASSERT_GT(rate_ppb, 0);
+  report_in_pause(10'000);
+  advance_block();
   // The payment waits for a fresh mark, at which a position that cannot afford it can close.
   EXPECT_EQ(get_view(trader).positions.at(0).unsettled_funding, Money(0));
   ASSERT_TRUE(exchange.set_market_state(market, MarketState::trading));

@@ -32,10 +32,17 @@ class Deficit : public VenueTest {
     advance_block();
   }
 
-  // `gain_usd` is the loser's last equity, which the short gets if the loser is deleveraged at the true price.
-  void expect_short_to_pay_nothing(int64_t gain_usd) {
-    EXPECT_EQ(get_view(bystander).equity, to_usd(1'000 + gain_usd));
-    EXPECT_GE(get_view(loser).equity, Money(0));
+  // Leaves the loser long 20 of `market` at 200, with an equity of 1,000 and a recent profit of 2,000.
+  void spend_profit() {
+    EXPECT_TRUE(exchange.deposit(winner, to_usd(2'000)));
+    trade(loser, winner, 20, 100);
+    set_price(200);
+    EXPECT_TRUE(exchange.withdraw(loser, to_usd(2'000)));
+  }
+
+  void expect_short_to_pay_nothing(int64_t loser_equity_usd) {
+    EXPECT_EQ(get_view(bystander).equity, to_usd(1'000));
+    EXPECT_EQ(get_view(loser).equity, to_usd(loser_equity_usd));
     EXPECT_EQ(exchange.get_bad_debt(), Money(0));
   }
 
@@ -134,7 +141,7 @@ TEST_F(Deficit, SettlementCorrectsAKeptMarkAsAResumptionDoes) {
   hide_loss_behind_kept_mark(117);
   ASSERT_TRUE(exchange.set_market_state(other_market, MarketState::settled, Price(100)));
   advance_block();
-  expect_short_to_pay_nothing(0);
+  expect_short_to_pay_nothing(20);
 }
 
 TEST_F(Deficit, LossThatClosedInAPauseCostsThePausedMarketNothing) {
@@ -183,10 +190,9 @@ TEST_F(Deficit, ProfitOfAGradualWrongRiseBacksNoOtherLoss) {
   expect_short_to_pay_nothing(20);
 }
 
-// The loser bought after a true jump of `market`, so its kept profit there is over its equity.
+// The loser's kept profit in `market` is over its equity.
 TEST_F(Deficit, KeptProfitOfAnotherMarketDoesNotStopACorrection) {
-  set_price(200);
-  trade(loser, winner, 20, 200);
+  spend_profit();
   trade(loser, bystander, 20, 100, other_market);
   set_price(140, other_market);
   for (const MarketId id : {market, other_market}) ASSERT_TRUE(exchange.set_market_state(id, MarketState::paused));
@@ -194,11 +200,11 @@ TEST_F(Deficit, KeptProfitOfAnotherMarketDoesNotStopACorrection) {
   exchange = decode<Exchange>(encode(exchange)).value();
   resume_at_true_price();
   EXPECT_EQ(get_position(loser, other_market), 20);
-  expect_short_to_pay_nothing(0);
+  expect_short_to_pay_nothing(1'000);
   // The kept profit of `market` pays for no further loss.
   set_price(99, other_market);
   EXPECT_EQ(get_position(loser, other_market), 0);
-  expect_short_to_pay_nothing(0);
+  expect_short_to_pay_nothing(1'000);
 }
 
 // Each tick of the correction gains less than the funding that its first step charges.
@@ -207,14 +213,13 @@ TEST_F(Deficit, FundingThatIsDueDoesNotCloseAPositionAtAKeptMark) {
   parameters.tick = {1, 6};
   parameters.tick_lot_value = 1;
   const MarketId fine_market = add_market(parameters, 100'000'000);
-  set_price(200);
-  trade(loser, winner, 20, 200);
+  spend_profit();
   trade(loser, bystander, 10, 100'000'000, fine_market);
   set_price(80'000'000, fine_market);
   advance_block(5'000);
   advance_block();
-  for (const MarketId id : {market, fine_market}) ASSERT_TRUE(exchange.set_market_state(id, MarketState::paused));
   for (const uint64_t elapsed_ms : {funding_interval_ms, uint64_t{50}}) advance_block(elapsed_ms);
+  for (const MarketId id : {market, fine_market}) ASSERT_TRUE(exchange.set_market_state(id, MarketState::paused));
   ASSERT_TRUE(exchange.set_market_state(fine_market, MarketState::trading));
   set_price(100'000'000, fine_market);
   ASSERT_EQ(get_position(loser, fine_market), 10);
@@ -244,8 +249,7 @@ TEST_F(Deficit, KnownIssueX65ProfitAtAWrongMarkThatNoPauseKeptPaysForAnotherLoss
 }
 
 TEST_F(Deficit, KnownIssueX65WrongMarkAtTheStartOfAnotherPauseRaisesTheFloor) {
-  set_price(200);
-  trade(loser, winner, 20, 200);
+  spend_profit();
   trade(loser, bystander, 20, 100, other_market);
   set_price(140, other_market);
   ASSERT_TRUE(exchange.set_market_state(market, MarketState::paused));
@@ -284,8 +288,7 @@ TEST(UnpausedWrongMark, Version3PaidTheShortFromTheFund) {
 class SpentProfit : public Deficit {
  public:
   SpentProfit() {
-    set_price(200);
-    trade(loser, winner, 20, 200);
+    spend_profit();
     trade(loser, bystander, 20, 100, other_market);
     EXPECT_TRUE(exchange.deposit(bystander, to_usd(9'000)));
     pause_market(market);
@@ -383,15 +386,15 @@ TEST_F(SpentProfit, CorrectionContinuesAfterItsMoveEndsEarly) {
 }
 
 TEST_F(Deficit, AccountBelowItsKeptProfitSurvivesASpike) {
-  set_price(200);
-  trade(loser, winner, 20, 200);
+  spend_profit();
   trade(loser, bystander, 20, 100, other_market);
   ASSERT_TRUE(exchange.set_market_state(market, MarketState::paused));
   for (const int64_t price : {140, 100}) set_price(price, other_market);
   EXPECT_EQ(get_view(bystander).equity, to_usd(1'000));
 }
 
-TEST_F(Deficit, PauseClosesAHedgeOnlyAtItsNextLossAndAtTheMark) {
+TEST_F(Deficit, PauseInVersion4ClosesAHedgeOnlyAtItsNextLossAndAtTheMark) {
+  exchange.set_version(4);
   ASSERT_TRUE(exchange.deposit(bystander, to_usd(10'000)));
   trade(winner, loser, 40, 100);
   trade(loser, bystander, 40, 100, other_market);
@@ -409,8 +412,7 @@ TEST_F(Deficit, PauseClosesAHedgeOnlyAtItsNextLossAndAtTheMark) {
 // The short loses a tick in the first step, while the long's gain rounds to zero.
 TEST_F(Deficit, HedgeAtItsFloorSurvivesAMoveThatGains) {
   const MarketId third_market = add_market(make_test_market("THIRD"), 100);
-  set_price(200);
-  trade(loser, winner, 20, 200);
+  spend_profit();
   trade(loser, bystander, 20, 100, other_market);
   trade(bystander, loser, 10, 100, third_market);
   ASSERT_TRUE(exchange.set_market_state(market, MarketState::paused));

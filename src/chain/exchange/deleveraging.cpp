@@ -37,23 +37,24 @@ Wide compute_score(State& state, AccountIndex index, const Market& market) {
 
 class Deleverager {
  public:
-  Deleverager(State& state, AccountIndex account, Position& position, int64_t bankruptcy_price)
+  Deleverager(State& state, AccountIndex account, Position& position, int64_t price)
       : state_(state),
         market_(state.markets[position.market]),
         account_(account),
         position_(position),
         side_(position.get_side()),
         ranking_(market_.rankings[get_opposite(side_)]),
-        bankruptcy_price_(bankruptcy_price) {}
+        price_(price) {}
 
-  void close_position() {
+  void close_position(int64_t max_lots, absl::FunctionRef<bool()> is_done) {
     while (position_.size != 0 && state_.budget.can_liquidate()) {
       if (ranking_.next_holder != no_index) {
         score_holders();
       } else if (ranking_.heap.empty()) {
         ranking_.next_holder = 0;
-      } else {
-        close_against_first_holder();
+      } else if (close_against_first_holder(std::min(max_lots, position_.get_lots())) && position_.size != 0 &&
+                 is_done()) {
+        return;
       }
     }
   }
@@ -77,21 +78,22 @@ class Deleverager {
     ranking_.time_ms = state_.time_ms;
   }
 
-  void close_against_first_holder() {
+  // Returns false if that holder no longer has a position.
+  bool close_against_first_holder(int64_t max_lots) {
     --state_.budget.liquidation_work;
     const AccountIndex index = ranking_.heap.front().account;
     Account& holder = state_.accounts[index];
     const Position* position = holder.positions.find(market_.id);
     const int64_t lots = position == nullptr ? 0 : position->get_closable_lots(side_);
-    if (lots <= position_.get_lots()) {
+    if (lots <= max_lots) {
       std::pop_heap(ranking_.heap.begin(), ranking_.heap.end());
       ranking_.heap.pop_back();
     }
     prefetch_next_holders();
-    if (lots == 0) return;
+    if (lots == 0) return false;
     --state_.budget.liquidation_steps;
     charge_valuation(state_, holder);
-    const int64_t size = std::min(lots, position_.get_lots());
+    const int64_t size = std::min(lots, max_lots);
     const int64_t price = limit_price(holder, *position, size);
     const FillOutcome holder_outcome =
         compute_fill(market_, copy_ledger(state_, holder, *position), {side_, price, size});
@@ -99,13 +101,14 @@ class Deleverager {
                                              {get_opposite(side_), price, size});
     settle_trade(state_, market_, {index, std::nullopt, protocol::FillType::auto_deleverage, 0, holder_outcome},
                  {account_, std::nullopt, protocol::FillType::liquidation, position_.get_lots() - size, outcome});
+    return true;
   }
 
   // Only an inherited bankruptcy has a price that is worse for the holder than the mark. The holder then gives up no
   // more than its profit since entry and its equity.
   int64_t limit_price(Account& holder, const Position& position, int64_t size) const {
-    const int64_t ticks = get_sign(side_) * (bankruptcy_price_ - market_.get_mark());
-    if (ticks <= 0) return bankruptcy_price_;
+    const int64_t ticks = get_sign(side_) * (price_ - market_.get_mark());
+    if (ticks <= 0) return price_;
     const Wide max_ticks =
         std::min(compute_net_profit(market_, position) / market_.get_notional(1, position.get_lots()),
                  get_group_margins(state_, holder, position).equity / market_.get_notional(1, size));
@@ -126,13 +129,14 @@ class Deleverager {
   Position& position_;
   Side side_;
   DeleverageRanking& ranking_;
-  int64_t bankruptcy_price_;
+  int64_t price_;
 };
 
 }  // namespace
 
-void deleverage_position(State& state, AccountIndex account, Position& position, int64_t bankruptcy_price) {
-  Deleverager(state, account, position, bankruptcy_price).close_position();
+void deleverage_position(State& state, AccountIndex account, Position& position, int64_t price, int64_t max_lots,
+                         absl::FunctionRef<bool()> is_done) {
+  Deleverager(state, account, position, price).close_position(max_lots, is_done);
 }
 
 void expire_rankings(State& state) {

@@ -122,7 +122,7 @@ void Exchange::begin_block(uint64_t height, uint64_t time_ms, const CascadeLimit
   set_height(*state_, height);
   state_->time_ms = time_ms;
   ++state_->block_count;
-  state_->budget = {limits};
+  state_->budget = {limits, limits};
   state_->new_orders.clear();
   for (Market& market : state_->markets) update_mark_trust(*state_, market);
   expire_rankings(*state_);
@@ -147,6 +147,7 @@ void Exchange::end_block() {
   state_->is_review_behind = state_->move.is_active() || !review_accounts(*state_);
   const auto is_suspended = [&](const Market& market) { return market.is_matching_suspended(state_->time_ms); };
   if (!state_->is_review_behind && std::ranges::none_of(state_->markets, is_suspended)) run_liquidations(*state_);
+  cancel_unfillable_orders(*state_);
   if (!state_->move.is_active()) close_settled_markets(*state_);
   remove_cancelled_orders(*state_);
   trim_unbacked_state(*state_);

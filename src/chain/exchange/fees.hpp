@@ -19,6 +19,12 @@ inline protocol::FeeTier get_fee_rates(const State& state, const Market& market,
       Money(has_volume ? state.volumes[account].get_sum_before_block(state.time_ms, state.block_count) : 0));
 }
 
+// The least that a liquidation pays on the book. It exceeds every rebate, so the insurance fund pays none.
+inline int64_t get_min_liquidation_fee_ppm(const Market& market) {
+  const auto& tiers = market.parameters.fee_tiers;
+  return market.rules.pays_rebates_in_liquidations && !tiers.empty() ? tiers.back().taker_fee_ppm : 0;
+}
+
 void add_volume(State& state, AccountIndex account, Wide notional);
 
 // One entry for each account whose rolling volume is not zero.

@@ -80,7 +80,7 @@ TEST_F(FeeTiers, AccountsThatTradeWithEachOtherLoseOnEveryTrade) {
   }
 }
 
-TEST_F(FeeTiers, ALiquidationPaysNoRebateAndAddsNoVolume) {
+TEST_F(FeeTiers, AMakerCannotTellALiquidationFromAnOrder) {
   trade_in_new_block(50);
   const AccountIndex victim = add_account(to_usd(110));
   trade(victim, taker, 1, 1'000);
@@ -91,8 +91,21 @@ TEST_F(FeeTiers, ALiquidationPaysNoRebateAndAddsNoVolume) {
   const std::vector<FillEvent> fills = select_events<FillEvent>(block_events);
   ASSERT_EQ(fills.size(), 2);
   EXPECT_EQ(fills[1].type, FillType::liquidation);
-  EXPECT_EQ(fills[0].fee, Money(0));
-  EXPECT_EQ(get_volume(maker), to_usd(50'000));
+  EXPECT_EQ(fills[0].fee, Money(-199 * 930));
+  EXPECT_EQ(get_volume(maker), to_usd(50'930));
+  EXPECT_EQ(exchange.get_insurance_fund(), fills[0].fee + fills[1].fee);
+}
+
+TEST_F(FeeTiers, ALiquidationThatCannotPayTheRebateIsDeleveraged) {
+  trade_in_new_block(50);
+  const AccountIndex victim = add_account(to_usd(110));
+  trade(victim, taker, 1, 1'000);
+  place(maker, 1, 890);
+  advance_block();
+  set_price(891);
+  advance_block();
+  EXPECT_EQ(select_events<FillEvent>(block_events).at(0).type, FillType::auto_deleverage);
+  EXPECT_EQ(exchange.get_insurance_fund(), Money(0));
 }
 
 TEST_F(FeeTiers, ASnapshotKeepsTheVolumeOfEachDay) {

@@ -16,19 +16,27 @@ constexpr auto interval_ms = static_cast<int64_t>(protocol::funding_interval_ms)
 // In ticks x lots, how much better than the mark a taker of `lots` does against `side`. Zero if `side` is too thin, or
 // if `orders_left` runs out. An order that entered in this block does not count: it may have been in the book only
 // between the block's last action and the next block's first, where no taker can meet it.
+// If it runs out of `max_impact_orders`, the small orders are cancelled, so that they hide the book only once.
 Wide compute_impact_excess(State& state, const Market& market, Side side, int64_t lots, int64_t& orders_left) {
   if (find_open_match(state, market.id, side, market.get_mark() + get_sign(side)) == no_index) return 0;
   Wide excess = 0;
   MakerSimulator makers(state, market);
+  const bool cancels_small_orders = state.rules.ignores_unfillable_orders && orders_left == max_impact_orders;
+  std::vector<OrderIndex> small_orders;
   visit_open_orders(state, market.id, side, market.band_limit[get_opposite(side)], [&](OrderIndex index) {
     const Order& order = state.books[index];
     const int64_t ticks = get_sign(side) * (state.books.get_price(order) - market.get_mark());
     // Later orders are no better, so the sum cannot become positive any more.
     if (excess <= 0 && ticks <= 0) return false;
     if (is_new_order(state, index)) return true;
-    if (orders_left == 0) return false;
+    if (orders_left == 0) {
+      for (const OrderIndex small : small_orders) mark_unfillable(state, state.books[small], CancelReason::match_limit);
+      return false;
+    }
     --orders_left;
     const int64_t taken = makers.fill_order(order, lots);
+    if (cancels_small_orders && multiply(taken, market.lot_value) < min_impact_order_notional)
+      small_orders.push_back(index);
     excess += multiply(ticks, taken);
     lots -= taken;
     return lots > 0;

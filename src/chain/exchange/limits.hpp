@@ -30,6 +30,7 @@ inline constexpr uint16_t trailing_step_bps = 10;
 inline constexpr uint16_t max_trailing_bps = 1'000;
 // Maker protection counts a fill for its window and up to this fraction of one more, which bounds its state.
 inline constexpr uint64_t fill_groups_per_window = 8;
+inline constexpr size_t max_recent_jumps = 16;  // Of a market's report. Older ones add no kept profit.
 
 // Windows, in blocks. Each covers the longest time from the signing of an action to its execution.
 inline constexpr uint64_t blocked_id_blocks = 40;
@@ -103,7 +104,14 @@ inline constexpr uint64_t deleverage_ranking_lifetime_ms = 1'000;
 // The resting orders that a block visits to measure premiums: those of each market's own, then shared ones.
 inline constexpr int64_t impact_orders_per_market = 64;
 inline constexpr int64_t shared_impact_orders_per_block = 16'384;
-inline constexpr int64_t max_impact_orders = 4'096;       // In one market.
+inline constexpr int64_t max_impact_orders = 4'096;  // In one market.
+// If `max_impact_orders` do not reach the impact notional, those that add less than this many micro-USD are cancelled.
+inline constexpr int64_t min_impact_order_notional = 5'000'000;
+// Of the attempts that a block cannot all repeat, the earliest deadline goes first. This many micro-USD of notional buy
+// one unit of liquidation work, or one retry of a trigger order, in each block. See compute_retry_deadline().
+inline constexpr int64_t notional_per_liquidation_work = 10'000'000'000;
+inline constexpr int64_t notional_per_trigger_retry = 100'000'000'000;
+inline constexpr int64_t max_retry_delay_blocks = 1 << 14;
 inline constexpr uint64_t max_premium_weight_ms = 5'000;  // The rest of a longer gap between blocks is a halt.
 
 }  // namespace tuvalo::exchange

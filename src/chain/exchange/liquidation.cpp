@@ -2,6 +2,7 @@
 
 #include "exchange/bulk_cancel.hpp"
 #include "exchange/deleveraging.hpp"
+#include "exchange/fees.hpp"
 #include "exchange/margin.hpp"
 #include "exchange/matching.hpp"
 #include "exchange/prefetch.hpp"
@@ -11,20 +12,41 @@ namespace tuvalo::exchange {
 namespace {
 
 constexpr int64_t max_slices_per_position = 5;
-// The fixed cost of one account's turn, in the units of `liquidation_work_per_block`.
-constexpr int64_t work_per_account = 4;
 
 enum class TurnKind : uint8_t {
   first,    // Restores maintenance margin.
   resumed,  // The same, after the previous block's budget interrupted it.
-  closing   // Closes every position.
+  closing   // Makes the group safe for the rest of the move.
 };
+
+// Of two prices, the better one for a taker on `side`.
+int64_t select_better_price(Side side, int64_t first, int64_t second) {
+  return side == Side::buy ? std::min(first, second) : std::max(first, second);
+}
+
+// The limit at which a liquidation's least fee leaves a net price no worse than `price`.
+int64_t add_fee_to_limit(const Market& market, Side side, int64_t price) {
+  const int64_t divisor = ppm_scale + get_sign(side) * get_min_liquidation_fee_ppm(market);
+  return static_cast<int64_t>((side == Side::buy ? divide_down : divide_up)(multiply(price, ppm_scale), divisor));
+}
+
+int64_t compute_slice_lots(const Market& market, const Position& position) {
+  return static_cast<int64_t>(std::max(divide_up(market.parameters.liquidation_slice_notional.value, market.lot_value),
+                                       divide_up(position.get_lots(), max_slices_per_position)));
+}
 
 // One turn of one margin group.
 class GroupLiquidation {
  public:
-  GroupLiquidation(State& state, AccountIndex index, std::optional<MarketId> isolated_market, TurnKind kind)
-      : state_(state), index_(index), account_(state.accounts[index]), isolated_market_(isolated_market), kind_(kind) {
+  GroupLiquidation(State& state, AccountIndex index, std::optional<MarketId> isolated_market, TurnKind kind,
+                   ClosingStepFinder find_closing_step)
+      : state_(state),
+        index_(index),
+        account_(state.accounts[index]),
+        isolated_market_(isolated_market),
+        kind_(kind),
+        find_closing_step_(find_closing_step),
+        is_limited_(state.rules.limits_forced_closes) {
     if (isolated_market) {
       add_position(*account_.positions.find(*isolated_market));
       return;
@@ -52,17 +74,19 @@ class GroupLiquidation {
                        position->market);
     });
 
-    // Half of the budget stays for deleveraging, or a supply of one-lot orders would make the turns last for ever.
-    const int64_t kept_steps = kind_ == TurnKind::first ? 0 : budget.liquidation_steps / 2;
-    const int64_t kept_work = kind_ == TurnKind::first ? 0 : budget.liquidation_work / 2;
+    const int64_t kept_steps = compute_kept_budget(&CascadeLimits::liquidation_steps);
+    const int64_t kept_work = compute_kept_budget(&CascadeLimits::liquidation_work);
     budget.liquidation_steps -= kept_steps;
     budget.liquidation_work -= kept_work;
     for (Position* position : positions_) sell_on_book(*position);
+    const bool is_allowance_used = !budget.can_liquidate();
     // Valuing the makers of one slice can overdraw the book's half. That is charged after deleveraging.
     const int64_t overdrawn_work = std::max<int64_t>(-budget.liquidation_work, 0);
     budget.liquidation_steps += kept_steps;
     budget.liquidation_work += kept_work + overdrawn_work;
-    for (Position* position : positions_) deleverage(*position);
+    if (!is_limited_ || needs_deleveraging(is_allowance_used)) {
+      for (Position* position : positions_) deleverage(*position);
+    }
     budget.liquidation_work -= overdrawn_work;
 
     is_liquidating = get_margins().is_under_water();
@@ -83,26 +107,70 @@ class GroupLiquidation {
     return release_settled_maintenance(get_group_margins(state_, account_, *positions_.front()), settled_maintenance_);
   }
 
+  Margins compute_margins_at_reports() const {
+    Margins margins = get_margins();
+    for (const Position* position : positions_) {
+      const Market& market = state_.markets[position->market];
+      if (market.get_mark() == market.get_report()) continue;
+      margins.equity -= compute_loss(market, *position, market.get_report());
+      margins.maintenance -= market.compute_maintenance_margin(position->get_lots());
+      if (!market.is_settled())
+        margins.maintenance +=
+            market.compute_tiered_maintenance_margin(market.get_notional(market.get_report(), position->get_lots()));
+    }
+    return margins;
+  }
+
+  // What the book may not use of the block's `budget`. Each turn has an allowance of half of a whole block's, so a
+  // supply of one-lot orders cannot postpone deleveraging. A turn that gets less leaves no budget for deleveraging, and
+  // so waits for the next block.
+  int64_t compute_kept_budget(int64_t CascadeLimits::* budget) const {
+    const int64_t remainder = state_.budget.*budget;
+    if (!is_limited_) return kind_ == TurnKind::first ? 0 : remainder / 2;
+    const int64_t limit = state_.budget.initial_limits.*budget;
+    return std::max<int64_t>(remainder - (limit - limit / 2), 0);
+  }
+
+  // Whether the turn has reached its goal.
+  bool check_safety() {
+    if (get_margins().is_under_water()) return false;
+    if (kind_ != TurnKind::closing) return true;
+    if (!is_limited_) return false;
+    state_.budget.liquidation_work -= std::ssize(positions_) / positions_per_work_unit;
+    return !compute_margins_at_reports().is_under_water() && !find_closing_step_(isolated_market_);
+  }
+
+  // A group that the book has carried to a later step gets another turn there, unless it has used its allowance.
+  bool needs_deleveraging(bool is_allowance_used) const {
+    if (kind_ != TurnKind::closing) return get_margins().needs_backstop();
+    const std::optional<int64_t> step = find_closing_step_(isolated_market_);
+    return step && (*step == state_.move.step || is_allowance_used);
+  }
+
+  int64_t compute_limit_price(const Market& market, const Position& position) const {
+    const int64_t price = compute_bankruptcy_price(market, position, get_margins(), account_.kept_profit_limit);
+    const Side side = get_opposite(position.get_side());
+    return is_limited_ ? select_better_price(side, price, market.compute_band_limit(market.get_mark(), side)) : price;
+  }
+
   // Sends slices of `position` to the book until the turn's goal is met or a slice does not fill.
   void sell_on_book(Position& position) {
     Market& market = state_.markets[position.market];
     const Side side = get_opposite(position.get_side());
-    const auto slice =
-        static_cast<int64_t>(std::max(divide_up(market.parameters.liquidation_slice_notional.value, market.lot_value),
-                                      divide_up(position.get_lots(), max_slices_per_position)));
-    while (position.size != 0 && !market.is_settled() && state_.budget.can_liquidate()) {
-      const Margins margins = get_margins();
-      if (kind_ != TurnKind::closing && !margins.is_under_water()) return;
+    const int64_t slice = compute_slice_lots(market, position);
+    while (position.size != 0 && !market.is_settled() && state_.budget.can_liquidate() && !check_safety()) {
+      const int64_t size = std::min(slice, position.get_lots());
       Taker taker{.account = index_,
                   .side = side,
-                  .limit_price = compute_bankruptcy_price(market, position, margins, account_.kept_profit_limit),
-                  .remaining_size = std::min(slice, position.get_lots()),
+                  .limit_price = add_fee_to_limit(market, side, compute_limit_price(market, position)),
+                  .remaining_size = size,
                   .reduce_only = true,
                   .is_liquidation = true,
+                  .stops_after_fill = is_limited_,
                   .steps_left = state_.budget.liquidation_steps};
       match(state_, market, taker);
       state_.budget.liquidation_steps = taker.steps_left;
-      if (taker.remaining_size > 0) return;
+      if (is_limited_ ? taker.remaining_size == size : taker.remaining_size > 0) return;
     }
   }
 
@@ -110,12 +178,24 @@ class GroupLiquidation {
     if (position.size == 0 || !state_.budget.can_liquidate()) return;
     const Market& market = state_.markets[position.market];
     const Margins margins = get_margins();
-    if (kind_ != TurnKind::closing && !margins.needs_backstop()) return;
+    if (is_limited_ ? check_safety() : kind_ != TurnKind::closing && !margins.needs_backstop()) return;
     // Final settlement closes a solvent group's position at a better price.
     if (market.has_final_mark() && margins.equity >= 0) return;
+    int64_t price = compute_limit_price(market, position);
+    int64_t max_lots = max_size;
+    if (is_limited_) {
+      // The other side gets the mark. Only from a group that the reports bankrupt does it get more, up to the report.
+      state_.budget.liquidation_work -= std::ssize(positions_) / positions_per_work_unit;
+      const bool is_solvent = compute_margins_at_reports().equity >= 0;
+      const Side side = get_opposite(position.get_side());
+      const int64_t worst_price = is_solvent
+                                      ? market.get_mark()
+                                      : select_better_price(get_opposite(side), market.get_mark(), market.get_report());
+      price = select_better_price(side, price, worst_price);
+      if (is_solvent) max_lots = compute_slice_lots(market, position);
+    }
     settled_maintenance_ -= compute_settled_maintenance(market, position);
-    deleverage_position(state_, index_, position,
-                        compute_bankruptcy_price(market, position, margins, account_.kept_profit_limit));
+    deleverage_position(state_, index_, position, price, max_lots, [&] { return is_limited_ && check_safety(); });
     settled_maintenance_ += compute_settled_maintenance(market, position);
   }
 
@@ -124,6 +204,8 @@ class GroupLiquidation {
   Account& account_;
   std::optional<MarketId> isolated_market_;
   TurnKind kind_;
+  ClosingStepFinder find_closing_step_;
+  bool is_limited_;                                         // Rules::limits_forced_closes.
   boost::container::small_vector<Position*, 8> positions_;  // The group's open positions that have a fresh mark.
   Wide settled_maintenance_ = 0;
 };
@@ -141,10 +223,16 @@ GroupList select_groups(const Account& account, const auto& is_selected) {
   return groups;
 }
 
-void run_turn(State& state, AccountIndex index, TurnKind kind, absl::FunctionRef<GroupList()> list_groups) {
-  const int64_t trigger_steps = state.accounts[index].trigger_count > 0 ? fire_account_triggers(state, index) : 0;
-  state.budget.liquidation_work -= work_per_account + state.accounts[index].open_position_count;
-  for (const std::optional<MarketId> group : list_groups()) GroupLiquidation(state, index, group, kind).run();
+void run_turn(State& state, AccountIndex index, TurnKind kind, absl::FunctionRef<GroupList()> list_groups,
+              ClosingStepFinder find_closing_step) {
+  int64_t trigger_steps = 0;
+  if (state.accounts[index].trigger_count > 0) {
+    const bool is_closing = kind == TurnKind::closing && state.rules.fires_stops_before_closing;
+    trigger_steps = fire_account_triggers(state, index, is_closing ? list_groups() : GroupList());
+  }
+  state.budget.liquidation_work -= compute_turn_work(state.accounts[index]);
+  for (const std::optional<MarketId> group : list_groups())
+    GroupLiquidation(state, index, group, kind, find_closing_step).run();
   // Charged last, so that an account's trigger orders cannot exhaust the budget of its own liquidation.
   state.budget.liquidation_steps -= trigger_steps;
   // The review gives it new levels, and another turn if it is still under water.
@@ -152,8 +240,10 @@ void run_turn(State& state, AccountIndex index, TurnKind kind, absl::FunctionRef
 }
 
 void liquidate_account(State& state, AccountIndex index, TurnKind kind) {
-  run_turn(state, index, kind,
-           [&] { return select_groups(state.accounts[index], [](const Position& /*position*/) { return true; }); });
+  run_turn(
+      state, index, kind,
+      [&] { return select_groups(state.accounts[index], [](const Position& /*position*/) { return true; }); },
+      [](std::optional<MarketId> /*group*/) { return std::optional<int64_t>(); });
 }
 
 GroupList list_bankrupt_groups(State& state, AccountIndex index, bool needs_fresh_mark) {
@@ -166,8 +256,9 @@ GroupList list_bankrupt_groups(State& state, AccountIndex index, bool needs_fres
 
 }  // namespace
 
-void close_groups(State& state, AccountIndex index, absl::FunctionRef<GroupList()> list_groups) {
-  run_turn(state, index, TurnKind::closing, list_groups);
+void close_groups(State& state, AccountIndex index, absl::FunctionRef<GroupList()> list_groups,
+                  ClosingStepFinder find_closing_step) {
+  run_turn(state, index, TurnKind::closing, list_groups, find_closing_step);
 }
 
 void close_inherited_bankruptcies(State& state) {
@@ -176,7 +267,8 @@ void close_inherited_bankruptcies(State& state) {
     if (!list_groups().empty()) {
       const int64_t steps = std::exchange(state.budget.liquidation_steps, max_money);
       const int64_t work = std::exchange(state.budget.liquidation_work, max_money);
-      close_groups(state, index, list_groups);
+      close_groups(state, index, list_groups,
+                   [&](std::optional<MarketId> /*group*/) { return std::optional(state.move.step); });
       state.budget.liquidation_steps = steps;
       state.budget.liquidation_work = work;
     }

@@ -20,6 +20,7 @@ int64_t trade_position(const Market& market, Position& position, const FillTerms
       closed == 0 ? 0 : static_cast<int64_t>(divide_up(multiply(position.cost, closed), position.get_lots()));
   position.cost += sign * (terms.size - closed) * lot_value - released_cost;
   position.size += sign * terms.size;
+  if (closed < terms.size) position.jump_count = market.jump_count;
   position.funding_index = position.size == 0 ? 0 : market.funding_index;
   return -sign * closed * lot_value - released_cost;
 }
@@ -31,12 +32,29 @@ Wide compute_missing_margin(const Market& market, const Position& position) {
   return std::max<Wide>(margins.initial - margins.equity, 0);
 }
 
+// The margin that a growing fill adds for the lots that it opens. A taker chose its loss against the current mark, and
+// pays it too. A resting order did not, so its position bears that loss.
+Wide compute_added_margin(const Market& market, const Position& before, const Position& after, const FillTerms& terms) {
+  const int64_t kept_lots = has_same_side(before, after) ? before.get_lots() : 0;
+  const bool is_resting = terms.releases_open_size;
+  const int64_t price = is_resting ? std::min(terms.price, market.get_mark()) : market.get_mark();
+  const auto compute_margin = [&](int64_t lots) {
+    return market.compute_tiered_initial_margin(market.get_notional(price, lots), after.leverage);
+  };
+  const int64_t loss_ticks = is_resting ? 0 : std::max<int64_t>(get_sign(terms.side) * (terms.price - price), 0);
+  return compute_margin(after.get_lots()) - compute_margin(kept_lots) +
+         market.get_notional(loss_ticks, after.get_lots() - kept_lots);
+}
+
 // What moves from cross cash to an isolated position after a fill: the margin of the added lots, or everything back if
 // it is flat.
-Wide compute_isolated_transfer(const Market& market, const Position& before, const Position& after) {
+Wide compute_isolated_transfer(const Market& market, const Position& before, const Position& after,
+                               const FillTerms& terms) {
   if (after.size == 0) return -std::max<Wide>(after.isolated_margin, 0);
   if (!has_grown(before, after)) return 0;
   const bool keeps_loss = has_same_side(before, after);
+  if (market.rules.isolates_added_margin)
+    return compute_added_margin(market, before, after, terms) + (keeps_loss ? terms.fee : -after.isolated_margin);
   return std::max<Wide>(
       compute_missing_margin(market, after) - (keeps_loss ? compute_missing_margin(market, before) : 0), 0);
 }
@@ -50,10 +68,22 @@ bool breaks_isolation(const Market& market, const Position& before, const FillOu
   return before.isolated_margin + outcome.realized_pnl < closing_fee + compute_unsettled_funding(market, before);
 }
 
+bool exceeds_released_margin(const Margins& before, const Margins& after) {
+  return before.equity - after.equity > before.maintenance - after.maintenance;
+}
+
 bool is_risk_acceptable(const Margins& before, const Margins& after) {
   if (after.equity >= after.initial) return true;
   return after.maintenance <= before.maintenance &&
          is_product_at_least(after.equity, before.maintenance, before.equity, after.maintenance);
+}
+
+// A close may cost what leaves maintenance margin beside the held losses. If those losses exceed the equity, the other
+// side pays for the close, so it may cost only the maintenance margin that it releases.
+bool is_close_acceptable(const Margins& before, const Margins& after) {
+  if (after.equity - after.held_loss >= after.maintenance) return true;
+  return is_risk_acceptable(before, after) &&
+         (after.equity >= after.held_loss || !exceeds_released_margin(before, after));
 }
 
 // An account's first action in a block needs this for each of its positions. Inlining keeps the sums in registers.
@@ -68,6 +98,7 @@ bool is_risk_acceptable(const Margins& before, const Margins& after) {
   margins.maintenance += market.compute_maintenance_margin(position.get_lots());
   if (!market.can_hold_equity()) return;
   margins.held += compute_held_equity(market, position);
+  margins.held_loss += compute_held_loss(market, position);
   margins.kept_profit += compute_kept_profit(market, position);
 }
 
@@ -75,7 +106,7 @@ bool is_risk_acceptable(const Margins& before, const Margins& after) {
 // maintenance margin that this releases.
 bool spends_kept_profit(const Margins& before, const Margins& after, int64_t kept_profit_limit) {
   if (after.kept_profit == 0 || after.equity >= after.get_floor(kept_profit_limit)) return false;
-  return before.equity >= before.kept_profit || before.equity - after.equity > before.maintenance - after.maintenance;
+  return before.equity >= before.kept_profit || exceeds_released_margin(before, after);
 }
 
 }  // namespace
@@ -89,7 +120,14 @@ Wide compute_frozen_gain(const Market& market, const Position& position, int64_t
     }
     return gain;
   };
-  return std::max(compute_gain(market.jump_marks),
+  Wide jump_gain = compute_gain(market.jump_marks);
+  if (market.rules.keeps_only_earned_profit) {
+    const size_t jump_count = std::min<size_t>(market.jump_count - position.jump_count, market.recent_jumps.size());
+    MarkRange range;
+    for (const int64_t old_mark : std::span(market.recent_jumps).last(jump_count)) range.add_mark(old_mark);
+    jump_gain = std::min(jump_gain, compute_gain({range}));
+  }
+  return std::max(jump_gain,
                   std::min(compute_gain(market.daily_marks), market.get_notional(mark, position.size) - position.cost));
 }
 
@@ -97,7 +135,8 @@ Margins compute_position_margins(const Market& market, const Position& position)
   return {
       position.isolated_margin + compute_unrealized_pnl(market, position) - compute_unsettled_funding(market, position),
       market.compute_initial_margin(position.get_lots(), position.leverage),
-      market.compute_maintenance_margin(position.get_lots()), compute_held_equity(market, position)};
+      market.compute_maintenance_margin(position.get_lots()), compute_held_equity(market, position),
+      compute_held_loss(market, position)};
 }
 
 Margins compute_cross_share(const Market& market, const Position& position) {
@@ -152,7 +191,7 @@ FillOutcome compute_fill(const Market& market, const Ledger& before, const FillT
   const Wide amount = Wide{outcome.realized_pnl} - terms.fee - divide_up(outcome.exact_funding, ppb_scale);
   if (after.position.is_isolated()) {
     after.position.isolated_margin += amount;
-    const Wide transfer = compute_isolated_transfer(market, before.position, after.position);
+    const Wide transfer = compute_isolated_transfer(market, before.position, after.position, terms);
     after.position.isolated_margin += transfer;
     after.cash -= transfer;
     outcome.breaks_isolation = breaks_isolation(market, before.position, outcome);
@@ -168,22 +207,25 @@ FillOutcome compute_fill(const Market& market, const Ledger& before, const FillT
 bool is_fill_allowed(const Market& market, const Ledger& before, const FillOutcome& outcome) {
   const Ledger& after = outcome.ledger;
   const Position& position = after.position;
-  if (has_grown(before.position, position)) {
+  const bool is_growing = has_grown(before.position, position);
+  if (is_growing) {
     if (position.get_lots() > max_size || std::abs(position.cost) > max_notional ||
         multiply(position.get_lots(), market.lot_value) > max_notional) {
       return false;
     }
     if (position.is_isolated()) {
       const Margins own = compute_position_margins(market, position);
+      if (market.rules.isolates_added_margin && outcome.terms.releases_open_size && own.is_under_water()) return false;
       return !outcome.breaks_isolation && own.equity >= own.held && after.cross.has_initial_margin();
     }
     if (after.cross.held > 0) return after.cross.has_initial_margin();
   }
+  const auto is_acceptable =
+      !is_growing && market.rules.allows_closes_above_maintenance ? is_close_acceptable : is_risk_acceptable;
   if (!position.is_isolated())
-    return is_risk_acceptable(before.cross, after.cross) &&
+    return is_acceptable(before.cross, after.cross) &&
            !spends_kept_profit(before.cross, after.cross, before.kept_profit_limit);
-  return is_risk_acceptable(compute_position_margins(market, before.position),
-                            compute_position_margins(market, position));
+  return is_acceptable(compute_position_margins(market, before.position), compute_position_margins(market, position));
 }
 
 }  // namespace tuvalo::exchange

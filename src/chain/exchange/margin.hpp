@@ -25,25 +25,31 @@ inline Wide compute_net_profit(const Market& market, const Position& position) {
   return compute_unrealized_pnl(market, position) - compute_unsettled_funding(market, position);
 }
 
-// What `position` may lose to a price that is not its mark yet: the report, an announced settlement price, or the
-// unknown price of a market whose mark is not trusted.
+// What `position` loses if the mark moves to `price`.
+inline Wide compute_loss(const Market& market, const Position& position, int64_t price) {
+  return market.get_notional(market.get_mark() - price, position.size);
+}
+
+// What `position` loses to a known price that is not its mark yet: the report, or an announced settlement price.
+inline Wide compute_held_loss(const Market& market, const Position& position) {
+  const Wide loss = std::max<Wide>(compute_loss(market, position, market.get_report()), 0);
+  return market.announced_price == 0 ? loss : std::max(loss, compute_loss(market, position, market.announced_price));
+}
+
+// The held loss, and what `position` may lose to the unknown price of a market whose mark is not trusted.
 inline Wide compute_held_equity(const Market& market, const Position& position) {
-  const auto compute_loss = [&](int64_t price) {
-    return market.get_notional(market.get_mark() - price, position.size);
-  };
-  Wide loss = std::max<Wide>(compute_loss(market.get_report()), 0);
-  if (market.announced_price != 0) loss = std::max(loss, compute_loss(market.announced_price));
+  Wide loss = compute_held_loss(market, position);
   if (!market.holds_notional) return loss;
   // A mark that is too low also understates the notional of a short.
   for (const MarkRange& range : market.daily_marks) {
-    if (position.size < 0) loss = std::max(loss, compute_loss(range.high));
+    if (position.size < 0) loss = std::max(loss, compute_loss(market, position, range.high));
   }
   return loss + multiply(position.get_lots(), market.lot_value);
 }
 
 // The gain of `position` that the frozen `mark` shows, and that its correction may take back: the gain since a recent
-// mark that a jump replaced, or the profit since entry as far as it is recent. If it paid for losses in other markets,
-// the other side of this market would pay them after the correction.
+// mark that a jump replaced after the position last grew, or the profit since entry as far as it is recent. If it paid
+// for losses in other markets, the other side of this market would pay them after the correction.
 Wide compute_frozen_gain(const Market& market, const Position& position, int64_t mark);
 
 inline Wide compute_kept_profit(const Market& market, const Position& position) {

@@ -89,20 +89,30 @@ class EquityPath {
   bool is_moving_ = false;
 };
 
-// Calls `visit(isolated_market, step)` for each group of `account` that must close during the move.
-void visit_closing_groups(const State& state, const Account& account, const auto& visit) {
+std::optional<int64_t> find_closing_step(const State& state, const Account& account,
+                                         std::optional<MarketId> isolated_market) {
+  if (isolated_market) {
+    const Position& position = *account.positions.find(*isolated_market);
+    EquityPath isolated(state, position.isolated_margin, /*kept_profit_limit=*/0);
+    if (position.size != 0) isolated.add_position(position);
+    return isolated.find_closing_step();
+  }
   EquityPath cross(state, account.cash, account.kept_profit_limit);
   for (const Position& position : account.positions) {
-    if (position.size == 0) continue;
-    if (!position.is_isolated()) {
-      cross.add_position(position);
-      continue;
-    }
-    EquityPath isolated(state, position.isolated_margin, /*kept_profit_limit=*/0);
-    isolated.add_position(position);
-    if (const auto step = isolated.find_closing_step()) visit(std::optional(position.market), *step);
+    if (position.size != 0 && !position.is_isolated()) cross.add_position(position);
   }
-  if (const auto step = cross.find_closing_step()) visit(std::optional<MarketId>(), *step);
+  return cross.find_closing_step();
+}
+
+// Calls `visit(isolated_market, step)` for each group of `account` that must close during the move.
+void visit_closing_groups(const State& state, const Account& account, const auto& visit) {
+  const auto visit_group = [&](std::optional<MarketId> group) {
+    if (const auto step = find_closing_step(state, account, group)) visit(group, *step);
+  };
+  for (const Position& position : account.positions) {
+    if (position.size != 0 && position.is_isolated()) visit_group(position.market);
+  }
+  visit_group(std::nullopt);
 }
 
 void check_account(State& state, AccountIndex index) {
@@ -171,13 +181,17 @@ bool discover_closing_accounts(State& state) {
   });
 }
 
-void close_account(State& state, AccountIndex index) {
-  close_groups(state, index, [&] {
+void close_account(State& state, AccountIndex index, int64_t last_step) {
+  const auto list_groups = [&] {
     GroupList groups;
     visit_closing_groups(state, state.accounts[index], [&](std::optional<MarketId> isolated_market, int64_t step) {
       if (step == state.move.step) groups.push_back(isolated_market);
     });
     return groups;
+  };
+  close_groups(state, index, list_groups, [&](std::optional<MarketId> group) {
+    const std::optional<int64_t> step = find_closing_step(state, state.accounts[index], group);
+    return step && *step < last_step ? step : std::nullopt;
   });
   state.budget.liquidation_work -= check_changed_accounts(state);
 }
@@ -195,7 +209,7 @@ bool continue_move(State& state) {
     prefetcher.advance(move.closing_queue.begin(), move.closing_queue.end(), &RankedAccount::second);
     const auto [step, account] = *move.closing_queue.begin();
     advance_marks(state, step);
-    close_account(state, account);
+    close_account(state, account, last_step);
   }
   advance_marks(state, last_step);
   return true;

@@ -75,8 +75,7 @@ Result<> validate_market_parameters(const protocol::MarketParameters& parameters
 
 void Market::derive_values() {
   max_price = max_lot_value / parameters.tick_lot_value;
-  const Wide band = divide_down(multiply(get_report(), parameters.price_band_bps), bps_scale);
-  for (const Side side : both_sides) band_limit[side] = clamp_to(get_report() + get_sign(side) * band, 1, max_price);
+  for (const Side side : both_sides) band_limit[side] = compute_band_limit(get_report(), side);
 
   tiers.clear();
   Tier previous;
@@ -98,8 +97,7 @@ void Market::set_mark(int64_t price) {
   maintenance_bps_per_lot = lot_value * tiers.front().maintenance_bps;
 }
 
-Wide Market::compute_tiered_initial_margin(int64_t lots, uint16_t leverage) const {
-  const Wide notional = multiply(lots, lot_value);
+Wide Market::compute_tiered_initial_margin(Wide notional, uint16_t leverage) const {
   const Wide tier_margin = divide_up(notional * find_tier(notional).initial_bps, bps_scale);
   return leverage == 0 ? tier_margin : std::max(tier_margin, divide_up(notional, leverage));
 }

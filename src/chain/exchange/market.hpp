@@ -90,6 +90,8 @@ struct Market {
   std::array<MarkRange, 2> recent_marks;  // Of the current period, then the previous.
   std::array<MarkRange, 2> daily_marks;   // Of the last two days with a report outside a pause, the later first.
   std::array<MarkRange, 2> jump_marks;    // Those of `daily_marks` that a jump replaced. See is_jump().
+  std::vector<int64_t> recent_jumps;      // The marks that the last `max_recent_jumps` jumps replaced, oldest first.
+  uint32_t jump_count = 0;                // Since protocol version 5. It may wrap around.
   bool has_kept_mark = false;             // From the end of a pause until the next report.
   bool awaits_correction = false;         // From the start of a pause until a move has replaced the mark that it kept.
   int64_t announced_price = 0;            // Of a settlement that waits, or zero.
@@ -147,6 +149,11 @@ struct Market {
   }
   // Whether the exchange itself may send an order to the book: a trigger order, or a pegged one that has crossed.
   bool can_fire(uint64_t time_ms) const { return is_active(time_ms) && !is_matching_suspended(time_ms); }
+  // The highest buy or the lowest sell within the price band around `price`.
+  int64_t compute_band_limit(int64_t price, Side side) const {
+    const Wide band = divide_down(multiply(price, parameters.price_band_bps), bps_scale);
+    return clamp_to(price + get_sign(side) * band, 1, max_price);
+  }
   // Requires `price` <= `max_price`.
   Wide get_notional(int64_t price, int64_t size) const { return multiply(price * parameters.tick_lot_value, size); }
   uint16_t get_max_leverage() const { return static_cast<uint16_t>(bps_scale / tiers.front().initial_bps); }
@@ -163,13 +170,14 @@ struct Market {
   // `leverage` 0 stands for the highest that the tier allows.
   Wide compute_initial_margin(int64_t lots, uint16_t leverage) const {
     if (lots > max_small_lots) [[unlikely]]
-      return compute_tiered_initial_margin(lots, leverage);
+      return compute_tiered_initial_margin(multiply(lots, lot_value), leverage);
     return compute_small_initial_margin(lots, leverage);
   }
 
   Wide compute_initial_margin_change(int64_t old_lots, int64_t new_lots, uint16_t leverage) const {
     if (std::max(old_lots, new_lots) > max_small_lots) [[unlikely]] {
-      return compute_tiered_initial_margin(new_lots, leverage) - compute_tiered_initial_margin(old_lots, leverage);
+      return compute_tiered_initial_margin(multiply(new_lots, lot_value), leverage) -
+             compute_tiered_initial_margin(multiply(old_lots, lot_value), leverage);
     }
     return compute_small_initial_margin(new_lots, leverage) - compute_small_initial_margin(old_lots, leverage);
   }
@@ -177,15 +185,17 @@ struct Market {
   Wide compute_maintenance_margin(int64_t lots) const {
     if (lots <= max_small_lots) [[likely]]
       return (lots * maintenance_bps_per_lot + bps_scale - 1) / bps_scale;
-    const Wide notional = multiply(lots, lot_value);
+    return compute_tiered_maintenance_margin(multiply(lots, lot_value));
+  }
+
+  // The definitions, for any notional.
+  Wide compute_tiered_maintenance_margin(Wide notional) const {
     const Tier& tier = find_tier(notional);
     return divide_up(notional * tier.maintenance_bps - tier.deduction, bps_scale);
   }
+  Wide compute_tiered_initial_margin(Wide notional, uint16_t leverage) const;
 
-  // The definition, for any number of lots.
-  Wide compute_tiered_initial_margin(int64_t lots, uint16_t leverage) const;
-
-  // The same value in 64-bit arithmetic. Requires `lots` <= `max_small_lots`.
+  // The initial margin in 64-bit arithmetic. Requires `lots` <= `max_small_lots`.
   int64_t compute_small_initial_margin(uint64_t lots, uint16_t leverage) const {
     const uint64_t tier_margin = (lots * initial_bps_per_lot + bps_scale - 1) / bps_scale;
     if (leverage == 0) return static_cast<int64_t>(tier_margin);

@@ -21,6 +21,15 @@ TradingResult check_mark(const Market& market, Price price) {
   return {};
 }
 
+// Call it before a jump replaces the report of `market`.
+void record_jump(Market& market) {
+  market.jump_marks.front().add_mark(market.get_report());
+  if (!market.rules.keeps_only_earned_profit) return;
+  if (market.recent_jumps.size() == max_recent_jumps) market.recent_jumps.erase(market.recent_jumps.begin());
+  market.recent_jumps.push_back(market.get_report());
+  ++market.jump_count;
+}
+
 // Returns false if `market` has no order left.
 bool cancel_next_order(State& state, const Market& market) {
   for (const Side side : both_sides) {
@@ -82,7 +91,7 @@ TradingResult report_price(State& state, Market& market, Price price) {
     } else {
       market.recent_marks.front().add_mark(market.get_report());
       market.daily_marks.front().add_mark(market.get_report());
-      if (market.is_jump(price.value)) market.jump_marks.front().add_mark(market.get_report());
+      if (market.is_jump(price.value)) record_jump(market);
     }
     market.status.oracle_price = price;
     market.derive_values();
@@ -121,8 +130,8 @@ void change_state(State& state, Market& market, MarketState market_state, Price 
   market.status.state = market_state;
   update_mark_trust(state, market);
   state.invalidate_valuations();
-  if (!market.is_settled()) return;
-  // Otherwise the unfinished hour would charge only the positions that happen to close last.
+  if (!market.is_settled() && !(market.is_paused() && state.rules.drops_premium_at_pause)) return;
+  // Otherwise the unfinished hour would charge only the positions that happen to close last, or follow a wrong mark.
   market.premium_integral = 0;
   market.premium_duration_ms = 0;
 }

@@ -8,7 +8,7 @@ namespace {
 void expect_equal_margins_near_limit(const Market& market) {
   for (const uint16_t leverage : {0, 1, 3, 5'000}) {
     for (const int64_t lots : {int64_t{0}, int64_t{1}, market.max_small_lots, market.max_small_lots + 1}) {
-      const Wide expected = market.compute_tiered_initial_margin(lots, leverage);
+      const Wide expected = market.compute_tiered_initial_margin(multiply(lots, market.lot_value), leverage);
       EXPECT_TRUE(market.compute_initial_margin(lots, leverage) == expected) << lots << " lots";
       EXPECT_TRUE(market.compute_initial_margin_change(lots, 0, leverage) == -expected) << lots << " lots";
     }

@@ -16,7 +16,7 @@ struct Trade {
   FillOutcome maker;
   FillOutcome taker;
   int64_t open_interest_change = 0;
-  bool is_capped = false;  // The cap on open interest shrank it, and will end the taker.
+  bool is_capped = false;  // The cap on open interest shrank it.
 };
 
 // Why a maker and a taker cannot trade, and which of the two orders ends.
@@ -35,7 +35,8 @@ int64_t compute_taker_fee(const State& state, const Market& market, const Taker&
   if (!taker.is_liquidation)
     return static_cast<int64_t>(compute_fee(notional, get_fee_rates(state, market, taker.account).taker_fee_ppm));
   const Wide surplus = market.get_notional(get_sign(taker.side) * (taker.limit_price - price), size);
-  return static_cast<int64_t>(std::min(compute_fee(notional, liquidation_fee_ppm), surplus));
+  return static_cast<int64_t>(std::clamp(surplus, compute_fee(notional, get_min_liquidation_fee_ppm(market)),
+                                         compute_fee(notional, liquidation_fee_ppm)));
 }
 
 bool exceeds_open_interest_cap(const Market& market, Wide open_interest) {
@@ -43,13 +44,16 @@ bool exceeds_open_interest_cap(const Market& market, Wide open_interest) {
   return cap != 0 && open_interest * market.lot_value > cap;
 }
 
-// A liquidation's fee goes to the insurance fund, so it pays for no rebate.
+bool allows_only_closes(const Market& market) {
+  return market.rules.ignores_unfillable_orders && market.status.state == protocol::MarketState::delisted;
+}
+
 FillOutcome compute_maker_fill(const State& state, const Market& market, const Ledger& ledger, const Order& order,
-                               int64_t size, bool is_liquidation = false) {
+                               int64_t size, bool omits_rebate = false) {
   const int64_t price = state.books.get_price(order);
   const int32_t fee_ppm = get_fee_rates(state, market, order.account).maker_fee_ppm;
   const auto fee = static_cast<int64_t>(
-      compute_fee(market.get_notional(price, size), is_liquidation ? std::max(fee_ppm, 0) : fee_ppm));
+      compute_fee(market.get_notional(price, size), omits_rebate ? std::max(fee_ppm, 0) : fee_ppm));
   return compute_fill(market, ledger, {order.side, price, size, fee, !order.reduce_only});
 }
 
@@ -85,22 +89,35 @@ Result<Trade, Obstacle> plan_trade(const State& state, const Market& market, con
     size = std::min(size, maker_closable);
     if (size == 0) return end_maker(CancelReason::stale_oracle);
   }
+  if (allows_only_closes(market)) size = std::min(size, maker_closable);
+  if (size == 0) return end_maker(CancelReason::reduce_only);
   // A fill up to the cap would show the open interest, so a capped fill trades only the lots that do not raise it.
   const int64_t neutral_size = taker_closable + maker_closable;
   const bool is_capped = size > neutral_size && exceeds_open_interest_cap(market, open_interest + size - neutral_size);
   if (is_capped) size = neutral_size;
-  if (size == 0) return end_taker(CancelReason::open_interest_cap);
-
   const int64_t price = state.books.get_price(order);
-  const int64_t taker_fee = compute_taker_fee(state, market, taker, price, size);
-  Trade trade{compute_maker_fill(state, market, maker_ledger, order, size, taker.is_liquidation),
-              compute_fill(market, taker_ledger, {taker.side, price, size, taker_fee}),
-              size - std::min(size, taker_closable) - std::min(size, maker_closable), is_capped};
-  if (!is_fill_allowed(market, maker_ledger, trade.maker)) return end_maker(CancelReason::insufficient_margin);
-  if (!taker.is_liquidation && !is_fill_allowed(market, taker_ledger, trade.taker)) {
-    return end_taker(CancelReason::insufficient_margin);
+  if (size == 0) {
+    // An order priced through the report yields, so each side can always quote up to the report. If every order
+    // yielded, one taker could empty the book.
+    const bool does_maker_yield =
+        state.rules.ignores_unfillable_orders && get_sign(order.side) * (price - market.get_report()) > 0;
+    return does_maker_yield ? end_maker(CancelReason::open_interest_cap) : end_taker(CancelReason::open_interest_cap);
   }
-  return trade;
+
+  while (true) {
+    const int64_t taker_fee = compute_taker_fee(state, market, taker, price, size);
+    const bool omits_rebate = taker.is_liquidation && !state.rules.pays_rebates_in_liquidations;
+    Trade trade{compute_maker_fill(state, market, maker_ledger, order, size, omits_rebate),
+                compute_fill(market, taker_ledger, {taker.side, price, size, taker_fee}),
+                size - std::min(size, taker_closable) - std::min(size, maker_closable), is_capped};
+    const bool can_maker_fill = is_fill_allowed(market, maker_ledger, trade.maker);
+    if (can_maker_fill && (taker.is_liquidation || is_fill_allowed(market, taker_ledger, trade.taker))) return trade;
+    // The party that lacks margin may still be able to close its position.
+    const int64_t closable = can_maker_fill ? taker_closable : maker_closable;
+    if (!state.rules.splits_reversing_fills || closable == 0 || closable >= size)
+      return tl::unexpected(Obstacle{can_maker_fill, CancelReason::insufficient_margin});
+    size = closable;
+  }
 }
 
 void execute_trade(State& state, Market& market, OrderIndex index, Taker& taker, const Trade& trade) {
@@ -146,24 +163,40 @@ bool simulate_match(State& state, const Market& market, Taker& taker) {
   MakerSimulator makers(state, market);
   Wide open_interest = market.open_interest;
   visit_open_orders(state, market.id, get_opposite(taker.side), taker.limit_price, [&](OrderIndex index) {
-    const Order& order = state.books[index];
-    if (!take_step(taker)) return false;
-    const int64_t allowance = makers.get_allowance(order);
-    if (allowance == 0) return true;
-    Ledger& maker_ledger = order.account == taker.account ? taker_ledger : makers.get_ledger(order.account);
-    const auto trade = plan_trade(state, market, order, maker_ledger, taker, taker_ledger, open_interest, allowance);
-    if (!trade) {
-      simulate_cancel(market, order, maker_ledger);
-      return !trade.error().ends_taker;
+    for (Order order = state.books[index]; order.size > 0;) {
+      if (!take_step(taker)) return false;
+      const int64_t allowance = makers.get_allowance(order);
+      if (allowance == 0) return true;
+      Ledger& maker_ledger = order.account == taker.account ? taker_ledger : makers.get_ledger(order.account);
+      const auto trade = plan_trade(state, market, order, maker_ledger, taker, taker_ledger, open_interest, allowance);
+      if (!trade) {
+        simulate_cancel(market, order, maker_ledger);
+        return !trade.error().ends_taker;
+      }
+      const int64_t size = trade->maker.terms.size;
+      maker_ledger = trade->maker.ledger;
+      makers.count_fill(order, size);
+      taker_ledger = trade->taker.ledger;
+      order.size -= size;
+      taker.remaining_size -= size;
+      open_interest += trade->open_interest_change;
+      if (taker.remaining_size == 0) return false;
+      if (!state.rules.splits_reversing_fills) return !trade->is_capped;
     }
-    maker_ledger = trade->maker.ledger;
-    makers.count_fill(order, trade->maker.terms.size);
-    taker_ledger = trade->taker.ledger;
-    taker.remaining_size -= trade->taker.terms.size;
-    open_interest += trade->open_interest_change;
-    return taker.remaining_size > 0 && !trade->is_capped;
+    return true;
   });
   return taker.remaining_size == 0;
+}
+
+// Why match() would cancel `order` and continue, unless the reason is a self-trade.
+std::optional<CancelReason> simulate_maker_cancel(State& state, const Market& market, MakerSimulator& makers,
+                                                  const Order& order, const Taker& taker) {
+  Ledger& ledger = makers.get_ledger(order.account);
+  const auto trade = plan_trade(state, market, order, ledger, taker, copy_ledger(state, taker.account, market.id),
+                                market.open_interest, makers.get_allowance(order));
+  if (trade || trade.error().ends_taker || trade.error().reason == CancelReason::self_trade) return std::nullopt;
+  simulate_cancel(market, order, ledger);
+  return trade.error().reason;
 }
 
 }  // namespace
@@ -204,7 +237,10 @@ int64_t MakerSimulator::fill_order(const Order& order, int64_t max_lots) {
   if (is_first_order)
     ledger.cross.equity -= std::max<Wide>(Wide{get_free_margin(state_, account)} - work.lowest_free_margin, 0);
   int64_t size = std::min({order.size, max_lots, allowance});
-  if (order.reduce_only) size = std::min(size, ledger.position.get_closable_lots(order.side));
+  const int64_t closable_lots = ledger.position.get_closable_lots(order.side);
+  const bool is_capped = state_.rules.ignores_unfillable_orders &&
+                         exceeds_open_interest_cap(market_, market_.open_interest + size - closable_lots);
+  if (order.reduce_only || is_capped || allows_only_closes(market_)) size = std::min(size, closable_lots);
   if (size > 0 && !work.has_changed_margin && !has_expired_switch(state_, order.account, order.market) &&
       !find_violated_term(state_, order)) {
     const FillOutcome outcome = compute_maker_fill(state_, market_, ledger, order, size);
@@ -241,6 +277,7 @@ std::optional<CancelReason> match(State& state, Market& market, Taker& taker) {
       const AccountIndex maker = order.account;
       execute_trade(state, market, index, taker, *trade);
       if (protection != nullptr) count_quote_fill(state, maker, market.id, trade->maker.terms.size);
+      if (taker.stops_after_fill) break;
     } else if (trade.error().ends_taker) {
       return trade.error().reason;
     } else {
@@ -255,13 +292,19 @@ TradingResult check_post_only(State& state, const Market& market, Taker taker) {
   const int64_t step_limit = compute_step_limit(state, account, StepKind::fill_or_kill_check);
   int64_t step_count = 0;
   TradingResult result;
+  MakerSimulator makers(state, market);
+  const bool checks_makers = state.rules.ignores_unfillable_orders;
   visit_open_orders(state, market.id, get_opposite(taker.side), taker.limit_price, [&](OrderIndex index) {
-    if (!find_violated_term(state, state.books[index])) {
+    const Order& order = state.books[index];
+    const std::optional<CancelReason> reason =
+        checks_makers ? simulate_maker_cancel(state, market, makers, order, taker) : find_violated_term(state, order);
+    if (!reason) {
       result = refuse(TradingRefusal::post_only_would_cross);
     } else if (step_count == step_limit) {
       result = refuse(TradingRefusal::work_limit);
     } else {
       ++step_count;
+      if (checks_makers) mark_unfillable(state, order, *reason);
     }
     return result.has_value();
   });

@@ -16,6 +16,7 @@ struct Taker {
   bool reduce_only = false;
   // A liquidation is limited at its bankruptcy price, needs no margin check, and pays its fee to the insurance fund.
   bool is_liquidation = false;
+  bool stops_after_fill = false;
   int64_t steps_left = 0;
   bool is_out_of_steps = false;
 };
@@ -49,8 +50,8 @@ class MakerSimulator {
 // The taker's position must be stored. The caller charges the steps taken.
 std::optional<CancelReason> match(State& state, Market& market, Taker& taker);
 
-// Refuses if `taker` would meet an order whose terms allow a fill. The others are cancelled at the end of the block if
-// they still cross. It changes nothing but the block's budget.
+// Refuses if `taker` would meet an order that can fill. The others that it meets are cancelled at the end of the block.
+// It changes nothing else but the block's budget.
 [[nodiscard]] TradingResult check_post_only(State& state, const Market& market, Taker taker);
 
 // Refuses unless match() would fill all of `taker`. It changes nothing but the block's budget.

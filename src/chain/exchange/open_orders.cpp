@@ -1,5 +1,7 @@
 #include "exchange/open_orders.hpp"
 
+#include "exchange/collateral.hpp"
+
 namespace tuvalo::exchange {
 namespace {
 
@@ -89,7 +91,8 @@ void add_trigger_order(State& state, AccountIndex account, const TriggerOrder& t
   const OrderKey key{account, trigger.order.client_order_id};
   state.triggers.emplace(key, trigger);
   get_trigger_index(state, trigger.order).emplace(get_trigger_key(trigger), key);
-  if (trigger.phase == TriggerPhase::fired) state.fired_triggers.emplace(trigger.sequence, key);
+  if (trigger.phase == TriggerPhase::fired)
+    state.fired_triggers.emplace(std::pair(trigger.retry_deadline, trigger.sequence), key);
   if (trigger.get_expiry_time_ms() != 0) state.expiry_queue.emplace(trigger.get_expiry_time_ms(), key);
   ++state.accounts[account].trigger_count;
   state.accounts[account].protective_count += trigger.is_protective() ? 1 : 0;
@@ -106,13 +109,20 @@ void add_trailing_stop(State& state, AccountIndex account, TriggerOrder trigger,
 void queue_fired_trigger(State& state, AccountIndex account, TriggerOrder trigger) {
   trigger.phase = TriggerPhase::fired;
   trigger.sequence = state.trigger_sequence++;
+  if (state.rules.shares_retries_by_notional) {
+    const Account& owner = state.accounts[account];
+    const Position* position = owner.positions.find(trigger.order.market);
+    trigger.retry_deadline = compute_retry_deadline(
+        state, multiply(notional_per_trigger_retry, owner.trigger_count + 1),
+        multiply(position == nullptr ? 0 : position->get_lots(), state.markets[trigger.order.market].lot_value));
+  }
   add_trigger_order(state, account, trigger);
 }
 
 TriggerOrder remove_trigger_order(State& state, OrderKey key) {
   const TriggerOrder trigger = state.triggers.extract(key).mapped();
   get_trigger_index(state, trigger.order).erase(get_trigger_key(trigger));
-  if (trigger.phase == TriggerPhase::fired) state.fired_triggers.erase(trigger.sequence);
+  if (trigger.phase == TriggerPhase::fired) state.fired_triggers.erase({trigger.retry_deadline, trigger.sequence});
   if (trigger.phase == TriggerPhase::trailing)
     state.trailing_stops[trigger.order.market][trigger.order.side].remove(trigger.order.trailing_bps, trigger.sequence);
   if (trigger.get_expiry_time_ms() != 0) state.expiry_queue.erase({trigger.get_expiry_time_ms(), key});

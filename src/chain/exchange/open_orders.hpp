@@ -23,6 +23,11 @@ inline bool has_expired(const State& state, uint64_t expiry_time_ms) {
 // Why the terms of `order` forbid a fill now, if they do. Such an order is cancelled when a taker meets it.
 std::optional<CancelReason> find_violated_term(const State& state, const Order& order);
 
+// See cancel_unfillable_orders().
+inline void mark_unfillable(State& state, const Order& order, CancelReason reason) {
+  state.unfillable_orders.push_back({{order.account, order.client_order_id}, order.market, order.price, reason});
+}
+
 // Emits `event`, and queues the cancel of the orders that wait for the order's first fill.
 inline void report_cancel(State& state, AccountIndex account, const protocol::OrderCancelledEvent& event) {
   state.emit(account, event);

@@ -217,11 +217,6 @@ void execute_entry(State& state, Entry& entry, int64_t filled_size) {
   rest_remainder(state, entry, clamp_to(Wide{filled_size} + size - entry.taker.remaining_size, 0, INT64_MAX));
 }
 
-// Whether the order has a condition under which it would not trade although the book has a match.
-bool may_decline_match(const PlaceOrder& order) {
-  return order.time_in_force == TimeInForce::fok || order.time_in_force == TimeInForce::post_only;
-}
-
 // One attempt of a fired order to close a position. Requires a market that matches.
 void execute_protective_order(State& state, AccountIndex account, TriggerOrder trigger) {
   const Market& market = state.markets[trigger.order.market];
@@ -253,6 +248,9 @@ bool execute_plain_trigger(State& state, AccountIndex account, const PlaceOrder&
   Entry entry(state, account, order);
   const int64_t closable_lots = may_decline_match(order) ? 0 : entry.position.get_closable_lots(order.side);
   if (entry.is_market_order && order.size.value <= closable_lots) return false;
+  // No position may open while matching is suspended.
+  if (order.size.value > closable_lots && closable_lots > 0 && entry.market.is_matching_suspended(state.time_ms))
+    return false;
   if (const TradingResult result = check_new_entry(state, entry)) {
     execute_entry(state, entry, 0);
   } else if (closable_lots > 0) {
@@ -516,6 +514,13 @@ TradingResult apply_action(State& state, AccountIndex account, const protocol::C
   // Every trigger order was visited, whether or not it was cancelled.
   state.get_block_work(owner).total += order_count - owner.resting_order_count;
   return {};
+}
+
+void cancel_unfillable_orders(State& state) {
+  for (const auto& [key, market, price, reason] : std::exchange(state.unfillable_orders, {})) {
+    const OrderIndex index = find_open_order(state, key, market);
+    if (index != no_index && state.books[index].price == price) cancel_resting_order(state, index, reason);
+  }
 }
 
 void expire_blocked_ids(State& state) {

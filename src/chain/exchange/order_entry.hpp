@@ -24,6 +24,15 @@ namespace tuvalo::exchange {
 // Returns `no_index` unless the order rests in `market`.
 OrderIndex find_open_order(const State& state, const OrderKey& key, MarketId market);
 
+// Whether the order has a condition under which it would not trade although the book has a match.
+inline bool may_decline_match(const protocol::PlaceOrder& order) {
+  return order.time_in_force == protocol::TimeInForce::fok || order.time_in_force == protocol::TimeInForce::post_only;
+}
+
+// Cancels the orders of `State::unfillable_orders`. A check only lists them, so that a refusal changes nothing and an
+// accepted post-only order has one event. Until then a post-only order may cross them.
+void cancel_unfillable_orders(State& state);
+
 void expire_blocked_ids(State& state);
 // Enters a trigger order that is armed or has fired. One that was cancelled only gets its event. An order that closes a
 // position is never refused: what it can neither trade nor rest waits in `State::fired_triggers`.

@@ -112,7 +112,8 @@ TEST_F(PeggedOrder, ACrossDoesNotEvadeTheOpenInterestCapOrADelisting) {
   submit(maker, make_peg(1, -20, 2'000));
   place(taker, -10, 1'005);
   set_price(1'010);
-  EXPECT_THAT(finish_block_with_cancels(maker), ElementsAre("open_interest_cap"));
+  EXPECT_THAT(finish_block_with_cancels(taker), ElementsAre("open_interest_cap"));
+  place(taker, -1, 1'020);
   ASSERT_TRUE(exchange.set_market_state(market, MarketState::delisted));
   set_price(1'030);
   EXPECT_EQ(finish_block<OrderCancelledEvent>(maker).at(0).refusal, TradingRefusal::market_delisted);
@@ -163,9 +164,9 @@ TEST_F(PeggedOrder, APostOnlyOneSurvivesACrossOfAnOrderThatCannotFill) {
   for (int64_t count = 0; count < crossed_pegs_per_block + 7; ++count) submit(taker, make_peg(-1, -5, 995));
   set_price(999);
   submit(maker, make_peg(1, -1, 2'000, TimeInForce::post_only));
-  EXPECT_EQ(finish_block_with_cancels(taker).size(), crossed_pegs_per_block);
+  EXPECT_EQ(finish_block_with_cancels(taker).size(), crossed_pegs_per_block + 7);
   exchange = decode<Exchange>(encode(exchange)).value();
-  EXPECT_EQ(finish_block_with_cancels(taker).size(), 7);
+  advance_block();
   EXPECT_EQ(get_view(maker).open_orders.size(), 1);
 }
 

@@ -3,43 +3,17 @@
 #include <numeric>
 
 #include "exchange/exchange_testing.hpp"
+#include "exchange/guarantee_checker_testing.hpp"
 
 namespace tuvalo::exchange::promises {
 namespace {
 
 using namespace protocol;
 
-int64_t compute_value(const MarketView& market, Price price, int64_t lots) {
-  return price.value * market.parameters.tick_lot_value * lots;
-}
-
-bool is_active(const MarketStatus& status) {
-  return !status.is_mark_stale && (status.state == MarketState::trading || status.state == MarketState::delisted);
-}
-
 Money get_cross_cash(const AccountView& view) {
   Money cash = view.balance;
   for (const PositionView& position : view.positions) cash -= position.isolated_margin;
   return cash;
-}
-
-struct Group {
-  Money equity;
-  Money maintenance;  // Without settled positions.
-};
-
-// The margin group of the account's position in `market`.
-Group get_group(const Observation& state, AccountIndex account, MarketId market) {
-  const PositionView own = state.get_position(account, market);
-  const bool is_isolated = own.mode == MarginMode::isolated;
-  Group group{is_isolated ? own.isolated_margin + own.unrealized_pnl - own.unsettled_funding
-                          : state.accounts[account].cross_equity};
-  for (const PositionView& position : state.accounts[account].positions) {
-    const bool is_member = is_isolated ? position.market == market : position.mode == MarginMode::cross;
-    if (is_member && state.markets[position.market].status.state != MarketState::settled)
-      group.maintenance += position.maintenance_margin;
-  }
-  return group;
 }
 
 Result<> check_totals(const Observation& state) {
@@ -67,11 +41,6 @@ Result<> check_solvency(const Step& step) {
   return {};
 }
 
-// The lowest and the highest mark of `market` in `step`.
-std::pair<Price, Price> get_mark_range(const Step& step, MarketId market) {
-  return std::minmax({step.before.markets[market].status.oracle_price, step.after.markets[market].status.oracle_price});
-}
-
 Result<> check_fill(const Step& step, const FillEvent& fill) {
   const MarketView& market = step.after.markets[fill.market];
   if (fill.size <= Size(0)) return make_error("a fill has the size {}", fill.size.value);
@@ -95,7 +64,8 @@ Result<> check_fill(const Step& step, const FillEvent& fill) {
   return {};
 }
 
-// The cross balance pays only the fee of an isolated fill, and the margin and instant loss of the lots that it opens.
+// The cross balance pays only the fee of an isolated fill, and the margin of the lots that it opens. It pays their
+// instant loss only for a taker.
 Result<> check_isolation(const Step& step, AccountIndex account) {
   if (!select_events<MarginSettingsEvent>(step.events, account).empty()) return {};
   Money min_cash = get_cross_cash(step.before.accounts[account]);
@@ -114,9 +84,10 @@ Result<> check_isolation(const Step& step, AccountIndex account) {
     const auto [low, high] = get_mark_range(step, fill.market);
     const int64_t opened =
         std::clamp<int64_t>(fill.position_size.value * (fill.side == Side::buy ? 1 : -1), 0, fill.size.value);
+    const Price loss = fill.type == FillType::maker ? Price(0) : std::max(fill.price - low, high - fill.price);
     if (opened > 0)
       min_cash -= std::max(fill.fee, Money(0)) + compute_value(market, high, opened) / position.leverage +
-                  compute_value(market, std::max(fill.price - low, high - fill.price), opened) + 1;
+                  compute_value(market, loss, opened) + 1;
   }
   if (get_cross_cash(step.after.accounts[account]) < min_cash)
     return make_error("the cross balance paid a loss that was not its own");
@@ -213,6 +184,31 @@ Result<> check_events(const Step& step) {
 
 }  // namespace
 
+int64_t compute_value(const MarketView& market, Price price, int64_t lots) {
+  return price.value * market.parameters.tick_lot_value * lots;
+}
+
+bool is_active(const MarketStatus& status) {
+  return !status.is_mark_stale && (status.state == MarketState::trading || status.state == MarketState::delisted);
+}
+
+Group get_group(const Observation& state, AccountIndex account, MarketId market) {
+  const PositionView own = state.get_position(account, market);
+  const bool is_isolated = own.mode == MarginMode::isolated;
+  Group group{is_isolated ? own.isolated_margin + own.unrealized_pnl - own.unsettled_funding
+                          : state.accounts[account].cross_equity};
+  for (const PositionView& position : state.accounts[account].positions) {
+    const bool is_member = is_isolated ? position.market == market : position.mode == MarginMode::cross;
+    const bool is_settled = state.markets[position.market].status.state == MarketState::settled;
+    if (is_member) (is_settled ? group.settled_maintenance : group.maintenance) += position.maintenance_margin;
+  }
+  return group;
+}
+
+std::pair<Price, Price> get_mark_range(const Step& step, MarketId market) {
+  return std::minmax({step.before.markets[market].status.oracle_price, step.after.markets[market].status.oracle_price});
+}
+
 PositionView Observation::get_position(AccountIndex account, MarketId market) const {
   const std::vector<PositionView>& positions = accounts[account].positions;
   const auto position = std::ranges::find(positions, market, &PositionView::market);
@@ -268,7 +264,8 @@ bool PauseChecker::record_marks(const Step& step) {
   return has_frozen_mark;
 }
 
-Money PauseChecker::compute_doubtful_gain(const Observation& state, const PositionView& position) const {
+Money PauseChecker::compute_doubtful_gain(const Observation& state, AccountIndex account,
+                                          const PositionView& position) const {
   if (position.mode == MarginMode::isolated) return Money(0);
   const History& history = markets_[position.market];
   const auto compute_gain = [&](Price mark) {
@@ -276,20 +273,43 @@ Money PauseChecker::compute_doubtful_gain(const Observation& state, const Positi
   };
   Money gain;
   for (const Price mark : history.marks) gain = std::max(gain, std::min(compute_gain(mark), position.unrealized_pnl));
-  for (const Price mark : history.marks_before_jumps) gain = std::max(gain, compute_gain(mark));
+  const std::span<const Price> jumps = history.marks_before_jumps;
+  const auto growth = history.growth_indexes.find(account);
+  const size_t jump_count = jumps.size() - (growth == history.growth_indexes.end() ? 0 : growth->second);
+  for (const Price mark : jumps.last(std::min(jump_count, max_recent_jumps))) gain = std::max(gain, compute_gain(mark));
   return gain;
+}
+
+Money PauseChecker::compute_recent_loss(const Observation& state, AccountIndex account,
+                                        bool counts_frozen_marks) const {
+  Money total;
+  for (PositionView position : state.accounts[account].positions) {
+    position.size = -position.size;
+    position.unrealized_pnl = -position.unrealized_pnl;
+    if (counts_frozen_marks || !markets_[position.market].is_frozen)
+      total += compute_doubtful_gain(state, account, position);
+  }
+  return total;
+}
+
+void PauseChecker::record_growth(const Step& step) {
+  for (const auto& [account, event] : step.events) {
+    const auto* fill = std::get_if<FillEvent>(&event);
+    if (fill != nullptr && fill->position_size.value * (fill->side == Side::buy ? 1 : -1) > 0)
+      markets_[fill->market].growth_indexes[account] = markets_[fill->market].marks_before_jumps.size();
+  }
 }
 
 Money PauseChecker::compute_kept_profit(const Observation& state, AccountIndex account) const {
   Money total;
   for (const PositionView& position : state.accounts[account].positions) {
-    if (markets_[position.market].is_frozen) total += compute_doubtful_gain(state, position);
+    if (markets_[position.market].is_frozen) total += compute_doubtful_gain(state, account, position);
   }
   return total;
 }
 
 Money PauseChecker::compute_safe_equity(const Observation& before, AccountIndex account) const {
-  return std::min(compute_kept_profit(before, account), freeze_equities_[account]);
+  return std::min({compute_kept_profit(before, account), freeze_equities_[account], net_profits_[account]});
 }
 
 Money PauseChecker::compute_corrected_profit(const Step& step, AccountIndex account) const {
@@ -298,7 +318,7 @@ Money PauseChecker::compute_corrected_profit(const Step& step, AccountIndex acco
     if (!markets_[position.market].awaited_report) continue;
     const MarketView& market = step.after.markets[position.market];
     const Money loss(compute_value(market, position.mark_price - market.status.oracle_price, position.size.value));
-    total += std::clamp(loss, Money(0), compute_doubtful_gain(step.before, position));
+    total += std::clamp(loss, Money(0), compute_doubtful_gain(step.before, account, position));
   }
   return total;
 }
@@ -306,9 +326,16 @@ Money PauseChecker::compute_corrected_profit(const Step& step, AccountIndex acco
 Result<> PauseChecker::check_step(const Step& step) {
   const bool has_frozen_mark = record_marks(step);
   for (AccountIndex account = 0; account < floors_.size(); ++account) {
-    if (has_frozen_mark) freeze_equities_[account] = step.before.accounts[account].cross_equity;
     const Money kept_profit = compute_kept_profit(step.before, account);
     Money& floor = floors_[account];
+    if (kept_profit == Money(0)) net_profits_[account] = Money(0);
+    if (has_frozen_mark) {
+      freeze_equities_[account] = step.before.accounts[account].cross_equity;
+      net_profits_[account] =
+          std::max(net_profits_[account],
+                   kept_profit - compute_recent_loss(step.before, account, /*counts_frozen_marks=*/false));
+      floor = std::min(floor, -compute_recent_loss(step.before, account, /*counts_frozen_marks=*/true));
+    }
     const Money equity = step.before.accounts[account].cross_equity - compute_corrected_profit(step, account);
     floor = kept_profit == Money(0) ? Money(0) : std::min(floor, equity - kept_profit);
     const auto is_order = [](const FillEvent& fill) {
@@ -346,12 +373,15 @@ void PromiseChecker::check_step(const Step& step) {
   record_error(check_events(step));
   const std::vector<__int128> charges =
       step.kind == StepKind::action ? std::vector<__int128>() : take_charged_funding(step);
+  std::vector<Money> floors;
   for (AccountIndex account = 0; account < step.after.accounts.size(); ++account) {
+    floors.push_back(pauses_.compute_safe_equity(step.before, account));
     record_error(check_isolation(step, account));
-    if (step.kind != StepKind::action)
-      record_error(check_account(step, account, charges, pauses_.compute_safe_equity(step.before, account)));
+    if (step.kind != StepKind::action) record_error(check_account(step, account, charges, floors.back()));
     if (step.kind == StepKind::block_end) record_error(check_settlements(step.after, step.after.accounts[account]));
   }
+  violations_.merge(check_guarantees(step, floors, std::ranges::count(charges, 0) != std::ssize(charges)));
+  pauses_.record_growth(step);
 }
 
 }  // namespace tuvalo::exchange::promises

@@ -1,5 +1,5 @@
 // Drives highly leveraged accounts through seeded price gaps, pauses, settlements, triggers, funding and withdrawals,
-// and checks the promises of promise_checker_testing.hpp after every step.
+// and checks the promises of promise_checker_testing.hpp and guarantee_checker_testing.hpp after every step.
 #include <gmock/gmock.h>
 
 #include <map>
@@ -9,7 +9,7 @@
 #include "exchange/collusion_testing.hpp"
 #include "exchange/exchange_testing.hpp"
 #include "exchange/frozen_testing.hpp"
-#include "exchange/promise_checker_testing.hpp"
+#include "exchange/guarantee_checker_testing.hpp"
 
 namespace tuvalo::exchange::promises {
 namespace {
@@ -19,13 +19,22 @@ using namespace protocol;
 constexpr AccountIndex account_count = 8;
 constexpr MarketId market_count = 3;
 
+struct ScenarioOptions {
+  bool has_transfers = false;  // Money leaves an account for another instead of the chain, and makers earn rebates.
+  bool has_quotes = false;     // Post-only orders, stop-losses, and votes on margin rates and caps on open interest.
+  ProtocolVersion version = latest_protocol_version;
+};
+
 class Scenario : private TestVenue {
  public:
-  // With `has_transfers`, money leaves an account for another instead of the chain, and makers earn rebates.
-  Scenario(uint64_t seed, bool has_transfers)
-      : random_(seed), has_state_changes_(seed % 2 == 1), has_transfers_(has_transfers) {
+  Scenario(uint64_t seed, const ScenarioOptions& options)
+      : random_(seed),
+        has_state_changes_(seed % 2 == 1),
+        has_transfers_(options.has_transfers),
+        has_quotes_(options.has_quotes) {
+    exchange.set_version(options.version);
     std::vector<FeeTier> fee_tiers;
-    if (has_transfers) fee_tiers = {{Money(0), -100, 450}, {to_usd(50'000), -399, 400}};
+    if (has_transfers_) fee_tiers = {{Money(0), -100, 450}, {to_usd(50'000), -399, 400}};
     for (MarketId market = 0; market < market_count; ++market) {
       add_market({.name = fmt::format("M{}", market),
                   .insurance_budget = to_usd(seed % 4 < 2 ? 1'000'000 : 0),
@@ -62,7 +71,10 @@ class Scenario : private TestVenue {
   }
 
   void apply_action(AccountIndex account, const TradingAction& action) {
-    return run_step([&] { std::ignore = exchange.apply(account, action); });
+    TradingResult result;
+    run_step([&] { result = exchange.apply(account, action); });
+    if (!result && result.error() == TradingRefusal::post_only_would_cross)
+      record_error(check_post_only_refusal(exchange, account, std::get<PlaceOrder>(action)));
   }
 
   // Account 0 starts with a cross position in every market, against several isolated ones in market 0.
@@ -81,6 +93,10 @@ class Scenario : private TestVenue {
       parameters.insurance_budget = to_usd(draw(0, 10'000));
       record_error(exchange.update_market(0, parameters));
     }
+    if (has_quotes_ && draw_chance(15)) change_parameters();
+    if (has_quotes_) {
+      for (int64_t count = draw(0, 12); count > 0; --count) place_quote();
+    }
     const bool has_gap = height == 1 || draw_chance(30);
     const auto change_markets = [&] {
       for (MarketId market = 0; market < market_count; ++market) change_market(market, has_gap);
@@ -97,6 +113,31 @@ class Scenario : private TestVenue {
     if (encode(exchange) != bytes) violations_.insert("a round trip changed the encoding");
     time_ms += draw_chance(8) ? funding_interval_ms : draw(50, 6'000);
     exchange.begin_block(++height, time_ms);
+  }
+
+  void change_parameters() {
+    const auto market = static_cast<MarketId>(draw(0, market_count - 1));
+    MarketParameters parameters = exchange.get_market_parameters(market);
+    const uint16_t initial_bps = std::array<uint16_t, 4>{100, 500, 500, 2'000}[draw(0, 3)];
+    parameters.tiers = {{Money(0), initial_bps, static_cast<uint16_t>(initial_bps / 2)}};
+    parameters.max_open_interest = to_usd(draw_chance(40) ? draw(1, 100'000) : 0);
+    record_error(exchange.update_market(market, parameters));
+  }
+
+  // A post-only order, or a stop-loss for about the whole position.
+  void place_quote() {
+    const auto account = static_cast<AccountIndex>(draw(0, account_count - 1));
+    const auto market = static_cast<MarketId>(draw(0, market_count - 1));
+    const int64_t size = get_position(account, market);
+    PlaceOrder order = draw_order(account, market);
+    order.time_in_force = TimeInForce::post_only;
+    if (size != 0 && draw_chance(30)) {
+      const int64_t mark = exchange.get_market_status(market).oracle_price.value;
+      const int64_t distance = mark * draw(1, 50) / 1'000;
+      order = make_stop(size > 0 ? -size - 1 : 1 - size, size > 0 ? mark - distance : mark + distance, market);
+      order.reduce_only = draw_chance(70);
+    }
+    apply_action(account, order);
   }
 
   void change_market(MarketId market, bool has_gap) {
@@ -164,18 +205,19 @@ class Scenario : private TestVenue {
   std::mt19937_64 random_;
   bool has_state_changes_;
   bool has_transfers_;
+  bool has_quotes_;
   std::optional<PromiseChecker> checker_;
   std::set<std::string> violations_;
 };
 
 // Returns each broken promise with its first seed. Most scenarios end after the gap of their first block.
-std::map<std::string, uint64_t> search_scenarios(uint64_t long_scenario_count, bool has_transfers = false) {
+std::map<std::string, uint64_t> search_scenarios(uint64_t long_scenario_count, const ScenarioOptions& options = {}) {
   constexpr uint64_t long_scenario_interval = 41;
   constexpr int long_block_count = 40;
   std::map<std::string, uint64_t> violations;
   for (uint64_t seed = 0; seed < long_scenario_count * long_scenario_interval; ++seed) {
     const int block_count = seed % long_scenario_interval == 0 ? long_block_count : 1;
-    for (const std::string& violation : Scenario(seed, has_transfers).find_violations(block_count))
+    for (const std::string& violation : Scenario(seed, options).find_violations(block_count))
       violations.emplace(violation, seed);
   }
   return violations;
@@ -186,7 +228,23 @@ TEST(Promises, HoldThroughGapsPausesAndSettlements) {
 }
 
 TEST(Promises, HoldWithTransfersAndRebates) {
-  EXPECT_THAT(search_scenarios(get_property_seed_count(50), /*has_transfers=*/true), testing::IsEmpty());
+  EXPECT_THAT(search_scenarios(get_property_seed_count(50), {.has_transfers = true}), testing::IsEmpty());
+}
+
+TEST(Promises, HoldWithQuotesCapsAndMarginVotes) {
+  EXPECT_THAT(search_scenarios(get_property_seed_count(100), {.has_quotes = true}), testing::IsEmpty());
+}
+
+TEST(Promises, SearchFindsTheViolatedGuaranteesOfVersion4) {
+  const auto violations = search_scenarios(100, {.has_quotes = true, .version = 4});
+  for (const char* violation :
+       {"a group was deleveraged at a worse price than any mark", "a liquidation continued although its group was safe",
+        "a group was liquidated before its due stop fired",
+        "a close that would have left maintenance margin was refused", "an order that could not fill ended a quote",
+        "an order that could not fill refused a post-only order", "a position opened in a delisted market",
+        "the cross balance paid a loss that was not its own",
+        "a move closed a group that is solvent at the new prices"})
+    EXPECT_THAT(violations, testing::Contains(testing::Key(violation)));
 }
 
 TEST(Promises, NoCoalitionGainsFromTheFund) {

@@ -2,6 +2,7 @@
 // result, the events and every account, positions must sum to zero, and money must be conserved to the micro-USD.
 #include <gtest/gtest.h>
 
+#include "crypto/hash.hpp"
 #include "exchange/exchange_testing.hpp"
 #include "exchange/step_source_testing.hpp"
 #include "protocol/heartbeat.hpp"
@@ -39,6 +40,9 @@ class Comparison {
     }
     return {};
   }
+
+  // Of every event, view and encoded state of the run.
+  crypto::Hash finish_trace() { return trace_.finish(); }
 
  private:
   std::vector<MarketParameters> add_markets() {
@@ -162,6 +166,7 @@ class Comparison {
     are_marks_updated_ = false;
     // Continuing from a snapshot must change nothing.
     const Bytes bytes = encode(engine_);
+    trace_.update(bytes);
     Exchange decoded = TUVALO_TRY(decode<Exchange>(bytes));
     if (encode(decoded) != bytes) return make_error("a round trip changed the encoding");
     if (source_.draw_chance(10)) engine_ = std::move(decoded);
@@ -200,7 +205,7 @@ class Comparison {
     for (size_t index = 0; index < fills.size(); ++index) {
       if (fills[index].fee >= Money(0)) continue;
       coverage.insert("rebate");
-      const bool is_covered = fills[index].type == FillType::maker && fills.at(index + 1).type == FillType::taker &&
+      const bool is_covered = fills[index].type == FillType::maker && index + 1 < fills.size() &&
                               fills[index].fee + fills[index + 1].fee > Money(0);
       if (!is_covered) return make_error("the rebate of fill {} is not below its taker's fee", index);
     }
@@ -222,6 +227,7 @@ class Comparison {
     }
     TUVALO_TRY(check_trade_fees(actual, coverage));
     for (const auto& [account, event] : actual) {
+      trace_.update(encode(account, event));
       if (const auto id = protocol::find_client_order_id(event)) unchanged_orders_[account].erase(*id);
       settled_[account] += get_cash_change(event).value_or(Money(0)).value;
       coverage.insert(fmt::format("event {}", event.index()));
@@ -255,6 +261,7 @@ class Comparison {
     std::optional<reference::Model> model_at_reports;
     for (AccountIndex account = 0; account < account_count; ++account) {
       AccountView view = engine_.get_account_view(account);
+      if (are_marks_updated_) trace_.update(encode(view));
       TUVALO_TRY(check_unchanged_orders(account, view.open_orders));
       bool has_model_marks = true;
       for (const PositionView& position : std::exchange(view.positions, {})) {
@@ -289,6 +296,7 @@ class Comparison {
     return {};
   }
 
+  crypto::Hasher trace_;
   StepSource source_;
   Exchange engine_;
   reference::Model model_;
@@ -337,6 +345,18 @@ TEST(Property, EngineAgreesWithModelInVersion4AndAcrossTheUpgrade) {
     const Result<> result = Comparison(seed, Bug::none, /*has_extensions=*/true, upgrade_step).run(coverage);
     ASSERT_TRUE(result) << "seed " << seed << ", " << result.error().message;
   }
+}
+
+// The expected hash is that of the same steps on release 0.6.0.
+TEST(Property, Version4HasTheEventsViewsAndStatesOfItsRelease) {
+  std::set<std::string> coverage;
+  crypto::Hasher hasher;
+  for (uint64_t seed = 0; seed < 100; ++seed) {
+    Comparison comparison(seed, Bug::none, /*has_extensions=*/true, /*upgrade_step=*/steps_per_seed);
+    ASSERT_TRUE(comparison.run(coverage));
+    hasher.update(comparison.finish_trace());
+  }
+  EXPECT_EQ(to_hex(hasher.finish()), "0bf263c1f9bf8f5fcda506fe402a9cab1c4522ef865c757375c02373c7abcdec");
 }
 
 class PlantedBug : public testing::TestWithParam<int> {};

@@ -1,6 +1,7 @@
 #include "exchange/review.hpp"
 
 #include "exchange/collateral.hpp"
+#include "exchange/liquidation.hpp"
 #include "exchange/prefetch.hpp"
 
 namespace tuvalo::exchange {
@@ -31,10 +32,14 @@ struct GroupReview {
 
   // Lowest first. A group that already had its turn and waits only for liquidity goes behind all others, so that an
   // empty book cannot keep the others from theirs.
-  int64_t compute_priority(bool is_liquidating) const {
+  int64_t compute_priority(const State& state, const Account& account, bool is_liquidating) const {
     const Margins required = get_required_margins();
     const int64_t ratio = clamp_to(divide_down(required.equity * ratio_scale, required.maintenance), 0, ratio_scale);
-    return is_liquidating && !required.needs_backstop() ? ratio + ratio_scale : ratio;
+    if (!is_liquidating || required.needs_backstop()) return ratio;
+    if (!state.rules.shares_retries_by_notional) return ratio + ratio_scale;
+    const Wide required_notional =
+        multiply(notional_per_liquidation_work, compute_turn_work(account) + account.trigger_count);
+    return ratio_scale + static_cast<int64_t>(compute_retry_deadline(state, required_notional, notional));
   }
 
   // The share of its value that every position can lose within the slack. A short's maintenance margin grows by up to
@@ -68,7 +73,10 @@ void set_floor(Account& account, const Margins& cross, Wide floor) {
 }
 
 void queue_liquidation(State& state, AccountIndex index, int64_t priority) {
-  const int64_t old_priority = std::exchange(state.accounts[index].liquidation_priority, priority);
+  const int64_t old_priority = state.accounts[index].liquidation_priority;
+  // A waiting account keeps its deadline.
+  if (state.rules.shares_retries_by_notional && old_priority >= ratio_scale && old_priority <= priority) return;
+  state.accounts[index].liquidation_priority = priority;
   if (old_priority != no_level) state.liquidation_queue.erase({old_priority, index});
   state.liquidation_queue.emplace(priority, index);
 }
@@ -81,7 +89,7 @@ void review_account(State& state, AccountIndex index) {
     is_liquidating = is_liquidating && group.is_under_water();
     if (!group.is_under_water()) return;
     is_under_water = true;
-    if (group.has_fresh_position) priority = std::min(priority, group.compute_priority(is_liquidating));
+    if (group.has_fresh_position) priority = std::min(priority, group.compute_priority(state, account, is_liquidating));
   };
 
   GroupReview cross{get_cross_margins(state, account)};
@@ -108,6 +116,20 @@ void review_account(State& state, AccountIndex index) {
   }
   if (priority != INT64_MAX) queue_liquidation(state, index, priority);
   if (!is_under_water) cancel_unbacked_orders(state, index);
+}
+
+// The recent losses of the cross positions outside `frozen_market`, measured as kept profit is. A gain that they offset
+// is that of a hedge, whose losing leg is what pays for a true fall of the frozen mark.
+Wide compute_offsetting_loss(const State& state, const Account& account, MarketId frozen_market) {
+  Wide loss = 0;
+  for (Position position : account.positions) {
+    if (position.size == 0 || position.is_isolated() || position.market == frozen_market) continue;
+    position.size = -position.size;
+    position.cost = -position.cost;
+    const Market& market = state.markets[position.market];
+    loss += compute_frozen_gain(market, position, market.get_mark());
+  }
+  return loss;
 }
 
 bool discover_side(State& state, Market& market, Side side, int64_t level) {
@@ -146,7 +168,9 @@ void raise_equity_floors(State& state, const Market& market) {
       const Wide profit = position.is_isolated() ? 0 : compute_kept_profit(market, position);
       if (profit == 0) continue;
       const Margins& cross = get_cross_margins(state, account);
-      set_floor(account, cross, std::min<Wide>(cross.kept_profit - profit, account.kept_profit_limit) + profit);
+      const Wide old_floor = std::min<Wide>(cross.kept_profit - profit, account.kept_profit_limit);
+      const Wide loss = state.rules.keeps_only_earned_profit ? compute_offsetting_loss(state, account, market.id) : 0;
+      set_floor(account, cross, std::clamp(cross.kept_profit - loss, old_floor, old_floor + profit));
       if (account.open_position_count < 2) continue;
       if (!state.add_to_review_queue(index) && state.move.is_active()) state.move.changed_accounts.push_back(index);
     }

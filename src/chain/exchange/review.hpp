@@ -18,7 +18,7 @@ namespace tuvalo::exchange {
 bool discover_accounts(State& state, absl::FunctionRef<int64_t(const Market&, Side)> get_level);
 
 // Raises each holder's floor by its kept profit in `market`, whose mark has just frozen, as far as its equity covers
-// that. Adds the holders that have another position to the review queue.
+// that and its other positions have not lost it. Adds the holders that have another position to the review queue.
 void raise_equity_floors(State& state, const Market& market);
 
 // Gives the accounts of the review queue new levels, and adds those under water to the liquidation queue. Returns false

@@ -23,6 +23,29 @@ struct Rules {
 
   // The cancels of resting orders precede the stops and liquidations of their block's move.
   bool cancels_precede_mark_move = is_version_5;
+  // A forced close ends once its group is safe, and its price stays near the mark. Each turn has the same allowance.
+  bool limits_forced_closes = is_version_5;
+  // Every due trigger order that opposes a position of a closing group fires before its liquidation.
+  bool fires_stops_before_closing = is_version_5;
+  // A closing fill that leaves maintenance margin is allowed, and a costly one must leave the held losses.
+  bool allows_closes_above_maintenance = is_version_5;
+  // An isolated fill moves the margin of the lots that it opens, and no loss of a resting order. A reversal returns the
+  // old margin.
+  bool isolates_added_margin = is_version_5;
+  // A reversing fill that lacks margin still trades the lots that close the position.
+  bool splits_reversing_fills = is_version_5;
+  // A pause drops the unfinished hour's premium, which a wrong mark may have set.
+  bool drops_premium_at_pause = is_version_5;
+  // A resting order that cannot fill blocks no order and sets no premium. None opens a position in a delisted market.
+  bool ignores_unfillable_orders = is_version_5;
+  // A pause keeps no gain from before a position's last growth, and none that the account's other positions have lost.
+  bool keeps_only_earned_profit = is_version_5;
+  // A maker's fee and volume are the same against a liquidation as against an order.
+  bool pays_rebates_in_liquidations = is_version_5;
+  // Waiting liquidations and fired trigger orders get further attempts in proportion to their notional.
+  bool shares_retries_by_notional = is_version_5;
+  // A liquidation price omits the funding that another market charges only once its mark is fresh.
+  bool omits_deferred_funding = is_version_5;
 };
 
 }  // namespace tuvalo::exchange

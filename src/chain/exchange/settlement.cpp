@@ -43,6 +43,7 @@ int64_t store_position(Market& market, AccountIndex account, Account& owner, con
   }
   market.open_interest += after.get_closable_lots(Side::sell) - position.get_closable_lots(Side::sell);
   position.cost = after.cost;
+  position.jump_count = after.jump_count;
   position.funding_index = after.funding_index;
   if (position.is_isolated()) owner.set_isolated_margin(position, after.isolated_margin);
   position.open_size = after.open_size;
@@ -53,11 +54,15 @@ int64_t store_position(Market& market, AccountIndex account, Account& owner, con
 void collect_fees(State& state, Market& market, const TradeParty& maker, const TradeParty& taker) {
   const FillTerms& terms = taker.outcome.terms;
   const bool is_liquidation = taker.type == protocol::FillType::liquidation;
-  const int64_t trading_fees = maker.outcome.terms.fee + (is_liquidation ? 0 : terms.fee);
-  TUVALO_ASSERT(trading_fees >= 0);
+  const int64_t maker_fee = maker.outcome.terms.fee;
+  const int64_t insurance_fee = is_liquidation ? terms.fee + std::min<int64_t>(maker_fee, 0) : 0;
+  const int64_t trading_fees = maker_fee + terms.fee - insurance_fee;
+  TUVALO_ASSERT(trading_fees >= 0 && insurance_fee >= 0);
   state.treasury.credit(state.treasury.fees, trading_fees);
-  if (is_liquidation) transfer_to_insurance(state, market, terms.fee);
-  if (market.parameters.fee_tiers.empty() || taker.type != protocol::FillType::taker) return;
+  if (is_liquidation) transfer_to_insurance(state, market, insurance_fee);
+  if (market.parameters.fee_tiers.empty() || maker.type != protocol::FillType::maker ||
+      (is_liquidation && !state.rules.pays_rebates_in_liquidations))
+    return;
   for (const AccountIndex account : {maker.account, taker.account})
     add_volume(state, account, market.get_notional(terms.price, terms.size));
 }

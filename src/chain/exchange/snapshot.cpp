@@ -29,6 +29,14 @@ bool is_within(Wide value, Wide magnitude) { return is_within(value, -magnitude,
 
 bool is_ranked_before(const ScoredAccount& left, const ScoredAccount& right) { return right < left; }
 
+bool has_jump_count(const State& state, const Position& position) {
+  return state.rules.keeps_only_earned_profit && position.size != 0;
+}
+
+bool has_retry_deadline(const State& state, TriggerPhase phase) {
+  return state.rules.shares_retries_by_notional && phase == TriggerPhase::fired;
+}
+
 void encode_market(Encoder& encoder, const Market& market) {
   encoder.write(market);
   for (DeleverageRanking ranking : market.rankings.values) {
@@ -39,6 +47,7 @@ void encode_market(Encoder& encoder, const Market& market) {
   encoder.write(market.status.state, market.recent_marks, market.daily_marks, market.has_kept_mark,
                 market.announced_price, market.mark, market.due_funding, market.move_ticks, market.move_funding,
                 market.jump_marks, market.awaits_correction, market.applied_funding);
+  if (market.rules.keeps_only_earned_profit) encoder.write(market.recent_jumps, market.jump_count);
 }
 
 // Calls `visit(account, position, list)` for each list of open orders whose order must be encoded.
@@ -136,18 +145,20 @@ void encode_deferred_work(Encoder& encoder, const State& state, const auto& flus
     const protocol::PlaceOrder& order = trigger.order;
     encoder.write(trigger.phase, trigger.filled_size, trigger.cancel_reason);
     if (order.is_attached) encoder.write(trigger.entry_id);
+    if (has_retry_deadline(state, trigger.phase)) encoder.write(trigger.retry_deadline);
     if (trigger.phase == TriggerPhase::trailing)
       encoder.write(state.trailing_stops[order.market][order.side].get_peak(trigger.sequence));
   }
 }
 
-void encode_account(Encoder& encoder, const Account& account) {
+void encode_account(Encoder& encoder, const State& state, const Account& account) {
   encoder.write(account.cash, account.liquidation_priority, account.is_liquidating, account.used_ids,
                 account.id_run_threshold, account.kept_profit_limit);
   encoder.write(static_cast<uint16_t>(
       std::ranges::count_if(account.positions, [](const Position& position) { return position.has_encoded_state(); })));
   for (const Position& position : account.positions) {
     if (position.has_encoded_state()) encoder.write(position);
+    if (has_jump_count(state, position)) encoder.write(position.jump_count);
   }
 }
 
@@ -226,6 +237,10 @@ class StateDecoder {
                     market.announced_price, market.mark, market.due_funding, market.move_ticks, market.move_funding,
                     market.jump_marks, market.awaits_correction, market.applied_funding);
     }
+    if (state_.rules.keeps_only_earned_profit) decoder_.read(market.recent_jumps, market.jump_count);
+    check(market.recent_jumps.size() <= max_recent_jumps, "a market has too many recent jumps");
+    for (const int64_t mark : market.recent_jumps)
+      check(is_within(mark, 1, max_lot_value), "a recent jump is out of range");
     for (const auto& ranges : {market.recent_marks, market.daily_marks, market.jump_marks}) {
       for (const MarkRange& range : ranges) check(range.low > 0 && range.high >= 0, "a recent mark is negative");
     }
@@ -255,7 +270,8 @@ class StateDecoder {
     if (account.liquidation_priority != no_level) state_.liquidation_queue.emplace(account.liquidation_priority, index);
     int previous_market = -1;
     for (auto count = decoder_.read<uint16_t>(); count > 0; --count) {
-      const auto position = decoder_.read<Position>();
+      auto position = decoder_.read<Position>();
+      if (has_jump_count(state_, position)) decoder_.read(position.jump_count);
       if (!check(position.market > previous_market && is_position_valid(position), "a position is invalid")) return;
       previous_market = position.market;
       Position& stored = account.positions.find_or_add(position.market);
@@ -465,6 +481,8 @@ class StateDecoder {
     if (!is_old_format()) decoder_.read(phase, filled_size);
     const auto cancel_reason = decoder_.read<std::optional<CancelReason>>();
     const ClientOrderId entry_id = order.is_attached ? decoder_.read<ClientOrderId>() : 0;
+    // The order is still armed, so no index has its deadline yet.
+    if (has_retry_deadline(state_, phase)) decoder_.read(state_.triggers.at(key).retry_deadline);
     if (phase == TriggerPhase::trailing)
       trailing_peaks_[state_.triggers.at(key).sequence] = {key, decoder_.read<int64_t>()};
     const bool is_phase_valid = is_trigger_phase_valid(order, phase, waiting_phase, cancel_reason.has_value());
@@ -577,7 +595,7 @@ void encode_state(const State& state, const std::function<void(ByteView)>& on_pa
   for (const Market& market : state.markets) encode_market(encoder, market);
   encoder.write(state.accounts.get_count());
   for (AccountIndex index = 0; index < state.accounts.get_count(); ++index) {
-    encode_account(encoder, state.accounts[index]);
+    encode_account(encoder, state, state.accounts[index]);
     flush_if_large();
   }
   for (const Market& market : state.markets) {

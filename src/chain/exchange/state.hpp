@@ -35,6 +35,7 @@ struct TriggerOrder {
   int64_t filled_size = 0;
   std::optional<CancelReason> cancel_reason{};  // Present while a cancelled order awaits removal.
   ClientOrderId entry_id = 0;                   // If `order.is_attached`.
+  uint64_t retry_deadline = 0;                  // If it has fired. See compute_retry_deadline().
 
   bool is_protective() const {
     return order.reduce_only && phase != TriggerPhase::dormant && phase != TriggerPhase::unfilled && !cancel_reason;
@@ -89,6 +90,14 @@ using CancelledLists = boost::container::devector<CancelledList>;
 // by sign x trigger price, then by sequence. Orders that are not armed come last, under a price that no mark reaches.
 using TriggerIndex = absl::btree_map<std::pair<int64_t, uint64_t>, OrderKey>;
 
+// A resting order that the end of the block cancels, unless its price has changed by then.
+struct UnfillableOrder {
+  OrderKey key;
+  MarketId market = 0;
+  int64_t price = 0;  // Order::price.
+  CancelReason reason = CancelReason::insufficient_margin;
+};
+
 struct BlockedId {
   OrderKey key;
   uint64_t height = 0;
@@ -135,6 +144,7 @@ struct Treasury {
 
 // The work that the current block can still do.
 struct BlockBudget : CascadeLimits {
+  CascadeLimits initial_limits{};
   int64_t match_steps = order_match_steps_per_block;  // Refilled for triggers.
   int64_t account_steps = account_steps_per_block;
   int64_t account_check_steps = account_check_steps_per_block;
@@ -213,7 +223,7 @@ struct State {
 
   // Derived from the above.
   std::vector<BySide<TriggerIndex>> trigger_indexes;
-  absl::btree_map<uint64_t, OrderKey> fired_triggers;  // By sequence.
+  absl::btree_map<std::pair<uint64_t, uint64_t>, OrderKey> fired_triggers;  // By retry deadline, then sequence.
   absl::btree_set<std::pair<uint64_t, DeadManKey>> dead_man_queue;
   absl::btree_set<std::pair<uint64_t, OrderKey>> expiry_queue;              // Of resting and trigger orders.
   boost::unordered_flat_map<OrderKey, uint64_t, OrderKeyHash> blocked_ids;  // With the height of the last cancel.
@@ -226,6 +236,7 @@ struct State {
   BlockBudget budget;
   std::vector<AccountEvent> events;
   std::vector<std::pair<OrderKey, CancelReason>> ended_entries;  // Those of this block that have unfilled attachments.
+  std::vector<UnfillableOrder> unfillable_orders;
   std::vector<bool> new_orders;  // By OrderIndex: whether the order entered the book in this block. It grows on demand.
 
   void invalidate_valuations() { ++valuation_epoch; }
@@ -251,7 +262,8 @@ struct State {
 
   // Returns false if `account` is in the queue already. A move checks every member of the queue, and no other account.
   bool add_to_review_queue(AccountIndex account) {
-    if (std::exchange(accounts[account].is_in_review_queue, true)) return false;
+    if (accounts[account].is_in_review_queue) return false;
+    accounts[account].is_in_review_queue = true;
     review_queue.push_back(account);
     if (move.is_active()) move.changed_accounts.push_back(account);
     return true;

@@ -30,15 +30,20 @@ int64_t fire_market_triggers(State& state, const Market& market, int64_t max_cou
   return count;
 }
 
-// Gives the fired orders that have a remainder another attempt, the one that has waited longest first. It leaves half
-// of the steps to the orders that become due.
+// Gives the fired orders that have a remainder another attempt, the earliest deadline first. It leaves half of the
+// steps to the orders that become due.
 void retry_fired_triggers(State& state) {
   auto& queue = state.fired_triggers;
   const uint64_t end_sequence = state.trigger_sequence;
-  for (int64_t count = 0; count < trigger_retries_per_block && !queue.empty() && queue.begin()->first < end_sequence &&
-                          state.budget.trigger_steps > trigger_steps_per_block / 2;
-       ++count) {
-    const OrderKey key = queue.begin()->second;
+  int64_t count = 0;
+  std::pair<uint64_t, uint64_t> rank;
+  for (auto entry = queue.begin(); entry != queue.end() && count < trigger_retries_per_block &&
+                                   state.budget.trigger_steps > trigger_steps_per_block / 2;
+       entry = queue.upper_bound(rank)) {
+    rank = entry->first;
+    if (rank.second >= end_sequence) continue;
+    ++count;
+    const OrderKey key = entry->second;
     const TriggerOrder& trigger = state.triggers.at(key);
     if (trigger.cancel_reason || state.markets[trigger.order.market].can_fire(state.time_ms)) {
       fire_trigger(state, key);
@@ -48,11 +53,15 @@ void retry_fired_triggers(State& state) {
   }
 }
 
-// Whether `order` must wait for its mark, because it does more than reduce a position that is under water.
-bool must_wait(const State& state, Account& account, const protocol::PlaceOrder& order) {
+// Whether `order` must wait for its mark, because it does more than reduce a position that is about to be liquidated.
+bool must_wait(const State& state, Account& account, const protocol::PlaceOrder& order,
+               const GroupList& closing_groups) {
   if (!state.markets[order.market].is_matching_suspended(state.time_ms)) return false;
   const Position* position = account.positions.find(order.market);
-  return position == nullptr || position->get_closable_lots(order.side) < (order.reduce_only ? 1 : order.size.value) ||
+  const bool is_capped = order.reduce_only || (state.rules.fires_stops_before_closing && !may_decline_match(order));
+  if (position == nullptr || position->get_closable_lots(order.side) < (is_capped ? 1 : order.size.value)) return true;
+  const std::optional<MarketId> group = position->is_isolated() ? std::optional(order.market) : std::nullopt;
+  return std::ranges::count(closing_groups, group) == 0 &&
          !get_group_margins(state, account, *position).is_under_water();
 }
 
@@ -71,6 +80,7 @@ OrderIndex find_crossed_order(State& state, MarketId market) {
 
 void match_crossed_pegs(State& state) {
   state.budget.refill_match_steps();
+  cancel_unfillable_orders(state);
   int64_t orders_left = crossed_pegs_per_block;
   for (size_t turn = 0; turn < state.markets.size(); ++turn) {
     const Market& market = state.markets[(state.height + turn) % state.markets.size()];
@@ -78,6 +88,7 @@ void match_crossed_pegs(State& state) {
       const OrderIndex index = find_crossed_order(state, market.id);
       if (index == no_index || !market.can_fire(state.time_ms)) break;
       resolve_crossed_order(state, index);
+      cancel_unfillable_orders(state);
     }
   }
 }
@@ -97,7 +108,7 @@ void fire_triggers(State& state) {
   }
 }
 
-int64_t fire_account_triggers(State& state, AccountIndex account) {
+int64_t fire_account_triggers(State& state, AccountIndex account, const GroupList& closing_groups) {
   std::vector<OrderKey> keys;
   visit_trigger_orders(state, account, [&](const TriggerOrder& trigger) {
     const Market& market = state.markets[trigger.order.market];
@@ -116,7 +127,7 @@ int64_t fire_account_triggers(State& state, AccountIndex account) {
     // An earlier order may have closed the position, which cancels or disarms the reduce-only ones.
     const auto entry = state.triggers.find(key);
     if (entry != state.triggers.end() && entry->second.phase != TriggerPhase::unfilled &&
-        !must_wait(state, state.accounts[account], entry->second.order))
+        !must_wait(state, state.accounts[account], entry->second.order, closing_groups))
       fire_trigger(state, key);
   }
   budget.match_steps = match_steps;

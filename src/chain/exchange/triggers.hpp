@@ -1,6 +1,7 @@
 // Decides which orders the marks send to the book at the end of a block, and in which order.
 #pragma once
 
+#include "exchange/liquidation.hpp"
 #include "exchange/state.hpp"
 
 namespace tuvalo::exchange {
@@ -13,7 +14,7 @@ void match_crossed_pegs(State& state);
 void fire_triggers(State& state);
 
 // Fires the due orders of an account that is about to be liquidated, which a backlog may have delayed. Returns
-// the match steps that they took.
-[[nodiscard]] int64_t fire_account_triggers(State& state, AccountIndex account);
+// the match steps that they took. `closing_groups` are those that the current move is about to close.
+[[nodiscard]] int64_t fire_account_triggers(State& state, AccountIndex account, const GroupList& closing_groups);
 
 }  // namespace tuvalo::exchange

@@ -17,6 +17,11 @@ const Market& get_viewed_market(const State& state, MarketId id) {
   return market.at_report ? *market.at_report : market;
 }
 
+// Whether only a new mark of the position's own market charges its due funding.
+bool is_funding_deferred(const State& state, const Position& position) {
+  return state.rules.omits_deferred_funding && !state.markets[position.market].is_fresh(state.time_ms);
+}
+
 // What a group can lose before it is liquidated, at the time when the next marks are applied.
 struct Slack {
   Wide equity = 0;
@@ -27,13 +32,19 @@ struct Slack {
 
   void add_position(const State& state, const Position& position) {
     const Market& market = get_viewed_market(state, position.market);
-    const Wide due_funding = position.size * state.markets[position.market].due_funding;
-    exact_due_funding += due_funding;
-    const Wide funding = compute_exact_funding(market, position) + due_funding;
-    equity += compute_unrealized_pnl(market, position) - divide_up(funding, ppb_scale);
+    equity += compute_net_profit(market, position);
+    if (!is_funding_deferred(state, position)) add_due_funding(state, position);
     maintenance +=
         market.compute_maintenance_margin(position.get_lots()) - compute_settled_maintenance(market, position);
     kept_profit += compute_kept_profit(market, position);
+  }
+
+  void add_due_funding(const State& state, const Position& position) {
+    const Market& market = state.markets[position.market];
+    const Wide due_funding = position.size * market.due_funding;
+    exact_due_funding += due_funding;
+    equity -= divide_up(compute_exact_funding(market, position) + due_funding, ppb_scale) -
+              compute_unsettled_funding(market, position);
   }
 };
 
@@ -133,6 +144,7 @@ protocol::AccountView make_account_summary(const State& state, AccountIndex acco
     if (position.is_unused()) continue;
     Slack slack = position.is_isolated() ? Slack{position.isolated_margin} : cross_slack;
     if (position.is_isolated()) slack.add_position(state, position);
+    if (is_funding_deferred(state, position)) slack.add_due_funding(state, position);
     view.positions.push_back(make_position_view(get_viewed_market(state, position.market), position, slack));
   }
   return view;

@@ -87,7 +87,7 @@ void Model::store_order(const OpenOrder& open) {
   Trader& trader = traders_[open.owner];
   (is_trigger(order) ? trader.triggers : trader.resting_orders).emplace(order.client_order_id, open);
   get_queue(order).emplace(get_priority(open), key);
-  if (open.has_fired) fired_triggers_.emplace(open.sequence, key);
+  if (open.has_fired) fired_triggers_.emplace(std::pair(open.retry_deadline, open.sequence), key);
   if (order.expiry_time_ms != 0 && !open.has_fired)
     expiries_.emplace(order.expiry_time_ms, open.owner, order.client_order_id);
   add_open_lots(open.owner, order, order.size.value);
@@ -95,7 +95,7 @@ void Model::store_order(const OpenOrder& open) {
 
 void Model::dequeue_order(const OpenOrder& open) {
   get_queue(open.order).erase(get_priority(open));
-  if (open.has_fired) fired_triggers_.erase(open.sequence);
+  if (open.has_fired) fired_triggers_.erase({open.retry_deadline, open.sequence});
   const PlaceOrder& order = open.order;
   if (open.is_trailing)
     listings_[order.market].trailing_stops[to_sign(order.side)].erase({order.trailing_bps, open.sequence});
@@ -212,6 +212,16 @@ void Model::cancel_expired_orders() {
     if (time_ms > time_ms_) return;
     expiries_.erase(expiries_.begin());
     if (find_order(account, id) != nullptr) cancel_order(account, id, CancelReason::good_till_date);
+  }
+}
+
+// An order that has moved to another price since then stays.
+void Model::cancel_unfillable_orders() {
+  for (const auto& [open, reason] : std::exchange(unfillable_orders_, {})) {
+    const ClientOrderId id = open.order.client_order_id;
+    if (is_resting(open.owner, {id, open.order.market}) &&
+        get_price(find_order(open.owner, id)->order) == get_price(open.order))
+      cancel_order(open.owner, id, reason);
   }
 }
 

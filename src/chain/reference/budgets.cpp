@@ -43,6 +43,12 @@ void Model::charge_steps(AccountIndex account, int64_t step_count, bool is_check
   if (!is_check) steps_.total += step_count;
 }
 
+// A notional of `required_usd` gets another attempt in every block, and a smaller one proportionally later.
+uint64_t Model::get_retry_deadline(const Integer& required_usd, const Integer& notional) const {
+  return height_ +
+         static_cast<int64_t>(std::min<Integer>(required_usd * 1'000'000 / std::max<Integer>(notional, 1), 16'384));
+}
+
 // Cancels each kind of order of which the account has more than `max_count`, protective orders aside.
 void Model::cancel_orders_above(AccountIndex account, const Integer& max_count) {
   for (const bool cancels_triggers : {false, true}) {

@@ -47,12 +47,23 @@ void Model::expire_rankings() {
   }
 }
 
-void Model::deleverage(AccountIndex account, MarketId market) {
+void Model::deleverage(AccountIndex account, MarketId market, Turn turn) {
   const Integer& size = get_holding(account, market).size;
   const int sign = size.sign();
-  if (sign == 0) return;
-  const int64_t price =
-      bug_ == Bug::deleverage_at_mark ? listings_[market].mark : get_bankruptcy_price(account, market);
+  const Group group = get_group(account, market);
+  const bool is_limited = rules_.limits_forced_closes;
+  int64_t price = get_closing_limit(account, market);
+  Integer max_lots = abs(size);
+  if (is_limited) {
+    work_.liquidation -= turn_position_count_ / 8;
+    const Listing& listing = listings_[market];
+    if (get_equity_at_reports(account, group) < 0) {
+      price = std::clamp(price, std::min(listing.mark, listing.report), std::max(listing.mark, listing.report));
+    } else {
+      if (bug_ != Bug::deleverage_at_bankruptcy_price) price = listing.mark;
+      max_lots = get_slice(account, market);
+    }
+  }
   Ranking& ranking = listings_[market].rankings[-sign];
   while (size != 0 && can_liquidate()) {
     if (ranking.keys.empty() && !ranking.next_holder) ranking.next_holder = 0;
@@ -63,14 +74,15 @@ void Model::deleverage(AccountIndex account, MarketId market) {
     --work_.liquidation;
     const AccountIndex other = std::get<2>(*ranking.keys.begin());
     const Integer other_lots = -sign * get_holding(other, market).size;
-    if (other_lots <= abs(size)) ranking.keys.erase(ranking.keys.begin());
+    if (other_lots <= std::min(abs(size), max_lots)) ranking.keys.erase(ranking.keys.begin());
     if (other_lots <= 0) continue;
     --work_.steps;
     charge_valuation(other);
-    const Integer lots = std::min(abs(size), other_lots);
+    const Integer lots = std::min({abs(size), other_lots, max_lots});
     execute_trade({other, {}, FillType::auto_deleverage, sign, 0, 0},
                   {account, {}, FillType::liquidation, -sign, 0, static_cast<int64_t>(abs(size) - lots)}, market, price,
                   static_cast<int64_t>(lots));
+    if (is_limited && size != 0 && check_safety(account, group, turn)) return;
   }
 }
 

@@ -30,6 +30,11 @@ FeeTier Model::get_rates(AccountIndex account, MarketId market) const {
   return rates;
 }
 
+int64_t Model::get_least_liquidation_ppm(MarketId market) const {
+  const std::vector<FeeTier>& tiers = listings_[market].parameters.fee_tiers;
+  return tiers.empty() || !rules_.pays_rebates_in_liquidations ? 0 : tiers.back().taker_fee_ppm;
+}
+
 void Model::add_volume(AccountIndex account, const Integer& notional) {
   Trader& trader = traders_[account];
   if (std::exchange(trader.volume_block, block_count_) != block_count_)

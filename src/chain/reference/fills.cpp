@@ -15,6 +15,8 @@ FillEvent Model::apply_fill(const Leg& leg, MarketId market, int64_t price, int6
     return std::max<Integer>(get_initial(leg.account, Group(market)) - get_equity(leg.account, market), 0);
   };
   const Integer kept_loss = holding.is_isolated && closed == 0 ? get_missing_margin() : 0;
+  const Integer kept_lots = closed == 0 ? abs(holding.size) : 0;
+  if (closed < size) holding.jump_count = listings_[market].jumps.size();
   Integer profit;
   if (closed > 0) {
     const Integer share = holding.size > 0 ? round_up(holding.entry_notional * closed, holding.size)
@@ -29,6 +31,15 @@ FillEvent Model::apply_fill(const Leg& leg, MarketId market, int64_t price, int6
   if (holding.is_isolated) {
     Integer moved;
     if (closed < size) moved = std::max<Integer>(get_missing_margin() - kept_loss, 0);
+    if (closed < size && rules_.isolates_added_margin) {
+      const int64_t mark = listings_[market].mark;
+      const bool is_maker = leg.type == FillType::maker;
+      const int64_t margin_price = is_maker ? std::min(price, mark) : mark;
+      moved = get_initial_at(leg.account, market, margin_price, abs(holding.size)) -
+              get_initial_at(leg.account, market, margin_price, kept_lots);
+      if (!is_maker) moved += std::max<Integer>(get_value(market, leg.sign * (price - mark), size - closed), 0);
+      moved += kept_lots > 0 ? leg.fee : -holding.margin;
+    }
     if (holding.size == 0 && holding.margin > 0) moved = -holding.margin;
     holding.margin += moved;
     cash -= moved;
@@ -71,6 +82,7 @@ bool Model::would_allow_fill(const Leg& leg, const PlaceOrder& order, int64_t pr
     const Integer cross_spare = get_usable_equity(account, Group()) - get_initial(account, Group());
     if (get_valuation(account).held > 0 && cross_spare < 0) return false;
     if (group) {
+      if (leg.type == FillType::maker && rules_.isolates_added_margin && equity < maintenance) return false;
       const Integer needed_equity =
           old_size.sign() == leg.sign
               ? old_maintenance
@@ -80,6 +92,11 @@ bool Model::would_allow_fill(const Leg& leg, const PlaceOrder& order, int64_t pr
   }
   if (const Integer kept = group ? 0 : get_valuation(account).kept_profit; kept > 0 && equity < get_floor(account)) {
     if (old_equity >= kept || old_equity - equity > old_maintenance - maintenance) return false;
+  }
+  if (holding.size.sign() != leg.sign && rules_.allows_closes_above_maintenance) {
+    const Integer rest = equity - (group ? get_held_loss(account, market) : get_valuation(account).held_loss);
+    if (rest >= maintenance) return true;
+    if (rest < 0 && equity - maintenance < old_equity - old_maintenance) return false;
   }
   return equity >= get_initial(account, group) ||
          (maintenance <= old_maintenance && equity * old_maintenance >= old_equity * maintenance);
@@ -97,7 +114,13 @@ void Model::execute_trade(const Leg& maker, const Leg& taker, MarketId market, i
   const std::array legs{std::pair(maker, get_sign(maker)), std::pair(taker, get_sign(taker))};
   for (const auto& [leg, old_sign] : legs) pay_funding(leg.account, market);
   for (const auto& [leg, old_sign] : legs) book_fill(leg, market, price, size);
-  if (taker.type == FillType::taker && !listings_[market].parameters.fee_tiers.empty()) {
+  if (taker.type == FillType::liquidation && maker.fee < 0) {
+    fund_ += maker.fee;
+    fees_ -= maker.fee;
+  }
+  const bool adds_volume =
+      rules_.pays_rebates_in_liquidations ? maker.type == FillType::maker : taker.type == FillType::taker;
+  if (adds_volume && !listings_[market].parameters.fee_tiers.empty()) {
     for (const auto& [leg, old_sign] : legs) add_volume(leg.account, get_value(market, price, size));
   }
   for (const auto& [leg, old_sign] : legs) {

@@ -47,18 +47,31 @@ Integer Model::get_impact_excess(MarketId market, int sign, Integer lots, int64_
   Trial trial(*this, market);
   Integer excess;
   std::set<AccountIndex> owners;
+  const Listing& listing = listings_[market];
+  const Integer long_lots = listing.long_lots;
+  const bool has_whole_budget = orders_left == 4'096;
+  std::vector<std::pair<OpenOrder, CancelReason>> small_orders;  // They add under 5 USD.
   visit_book(market, sign, [&](const OpenOrder& resting) {
     const PlaceOrder& order = resting.order;
     const int64_t signed_price = sign * get_price(order);
     const bool cannot_gain = excess <= 0 && signed_price <= sign * listings_[market].mark;
     if (lots == 0 || signed_price < sign * get_band_limit(market, -sign) || cannot_gain) return false;
     if (std::abs(resting.sequence) > std::abs(last_old_sequence_)) return true;
-    if (orders_left == 0) return false;
+    if (orders_left == 0) {
+      if (has_whole_budget && rules_.ignores_unfillable_orders)
+        unfillable_orders_.insert(unfillable_orders_.end(), small_orders.begin(), small_orders.end());
+      return false;
+    }
     --orders_left;
+    small_orders.emplace_back(resting, CancelReason::match_limit);
     if (is_protection_tripped(resting.owner, order)) return true;
     auto size = cap_quote_fill(resting, static_cast<int64_t>(std::min<Integer>(lots, order.size.value)));
-    if (order.reduce_only)
-      size = static_cast<int64_t>(std::clamp<Integer>(-sign * get_holding(resting.owner, market).size, 0, size));
+    const Integer closable_lots = std::clamp<Integer>(-sign * get_holding(resting.owner, market).size, 0, size);
+    const int64_t cap = listing.parameters.max_open_interest.value;
+    const bool can_open = listing.state != MarketState::delisted &&
+                          (cap == 0 || get_value(market, listing.mark, long_lots + size - closable_lots) <= cap);
+    if (order.reduce_only || (!can_open && rules_.ignores_unfillable_orders))
+      size = static_cast<int64_t>(closable_lots);
     const Leg leg = make_maker_leg(resting, size);
     trial.save_account(resting.owner);
     Trader& owner = traders_[resting.owner];
@@ -68,6 +81,7 @@ Integer Model::get_impact_excess(MarketId market, int sign, Integer lots, int64_
                           would_allow_fill(leg, order, get_price(order), size);
     add_open_lots(resting.owner, order, can_fill ? -size : -order.size.value);
     if (!can_fill) return true;
+    if (get_value(market, listing.mark, size) >= 5'000'000) small_orders.pop_back();
     apply_fill(leg, market, get_price(order), size);
     simulate_quote_fill(resting, size);
     excess += Integer(size) * sign * (get_price(order) - listings_[market].mark);

@@ -45,6 +45,7 @@ Valuation Model::value_holding(AccountIndex account, MarketId market) const {
     valuation.profit = get_profit(account, market);
     valuation.maintenance = get_position_maintenance(account, market);
     valuation.held = get_held_equity(account, market);
+    valuation.held_loss = get_held_loss(account, market);
     valuation.kept_profit = get_kept_profit(account, market);
   }
   return valuation;

@@ -42,19 +42,58 @@ void Model::charge_valuation(AccountIndex account) {
     work_.liquidation -= count_positions(account) / 8;
 }
 
+// The bankruptcy price, within the price band around the mark.
+int64_t Model::get_closing_limit(AccountIndex account, MarketId market) const {
+  const int64_t price = get_bankruptcy_price(account, market);
+  if (!rules_.limits_forced_closes) return price;
+  const int sign = -get_holding(account, market).size.sign();
+  return sign * std::min(sign * price, sign * get_band_limit(market, sign, listings_[market].mark));
+}
+
+Integer Model::get_slice(AccountIndex account, MarketId market) const {
+  const Listing& listing = listings_[market];
+  return std::max(round_up(abs(get_holding(account, market).size), 5),
+                  round_up(listing.parameters.liquidation_slice_notional.value, get_value(market, listing.mark, 1)));
+}
+
+Integer Model::get_equity_at_reports(AccountIndex account, Group group) const {
+  Integer equity = get_equity(account, group);
+  for (const MarketId market : list_fresh_markets(account, group))
+    equity += get_value(market, listings_[market].report - listings_[market].mark, get_holding(account, market).size);
+  return equity;
+}
+
+// Whether the turn may end. A closing turn needs maintenance margin at the reports too, and no closing step.
+bool Model::check_safety(AccountIndex account, Group group, Turn turn) {
+  if (is_under_water(account, group)) return false;
+  if (turn != Turn::closing || !rules_.limits_forced_closes) return turn != Turn::closing;
+  work_.liquidation -= turn_position_count_ / 8;
+  Integer required = get_required_equity(account, group);
+  for (const MarketId market : list_fresh_markets(account, group)) {
+    const Listing& listing = listings_[market];
+    if (listing.mark == listing.report) continue;
+    const Integer lots = listing.state == MarketState::settled ? 0 : abs(get_holding(account, market).size);
+    required +=
+        get_maintenance_of(market, get_value(market, listing.report, lots)) - get_position_maintenance(account, market);
+  }
+  return get_equity_at_reports(account, group) >= required &&
+         find_closing_step(account, group).value_or(INT64_MAX) >= find_last_step();
+}
+
 void Model::sell_slices(AccountIndex account, MarketId market, Turn turn) {
   const Group group = get_group(account, market);
   const auto get_lots = [&] { return abs(get_holding(account, market).size); };
   const Side side = get_holding(account, market).size > 0 ? Side::sell : Side::buy;
-  const Integer slice =
-      std::max(round_up(get_lots(), 5), round_up(listings_[market].parameters.liquidation_slice_notional.value,
-                                                 get_value(market, listings_[market].mark, 1)));
-  while (get_lots() > 0 && can_liquidate() && (turn == Turn::closing || is_under_water(account, group))) {
-    const int64_t price = get_bankruptcy_price(account, market);
-    PlaceOrder order{
-        0, market, side, Price(price), Size(static_cast<int64_t>(std::min(slice, get_lots()))), TimeInForce::ioc, true};
+  const int sign = to_sign(side);
+  const Integer slice = get_slice(account, market);
+  while (get_lots() > 0 && can_liquidate() && !check_safety(account, group, turn)) {
+    // The price with its least fee is within the limit.
+    const Integer price = sign * round_down(Integer(sign * get_closing_limit(account, market)) * 1'000'000,
+                                            1'000'000 + sign * get_least_liquidation_ppm(market));
+    const Size size(static_cast<int64_t>(std::min(slice, get_lots())));
+    PlaceOrder order{0, market, side, Price(static_cast<int64_t>(price)), size, TimeInForce::ioc, true};
     match(account, order, /*is_liquidation=*/true, work_.steps);
-    if (order.size.value > 0) return;
+    if (rules_.limits_forced_closes ? order.size == size : order.size.value > 0) return;
   }
 }
 
@@ -75,19 +114,34 @@ void Model::liquidate(AccountIndex account, Group group, Turn turn) {
   std::ranges::stable_sort(markets, std::greater(),
                            [&](MarketId market) { return get_position_maintenance(account, market); });
 
-  const int64_t kept_steps = turn == Turn::first ? 0 : work_.steps / 2;
-  const int64_t kept_work = turn == Turn::first ? 0 : work_.liquidation / 2;
+  turn_position_count_ = std::ssize(markets);
+  const bool is_limited = rules_.limits_forced_closes;
+  // The book gets at most half of what the block began with.
+  const auto get_kept = [&](int64_t left, int64_t total) -> int64_t {
+    if (is_limited) return std::max<int64_t>(left - (total + 1) / 2, 0);
+    return turn == Turn::first ? 0 : left / 2;
+  };
+  const int64_t kept_steps = get_kept(work_.steps, block_work_.steps);
+  const int64_t kept_work = get_kept(work_.liquidation, block_work_.liquidation);
   work_.steps -= kept_steps;
   work_.liquidation -= kept_work;
   for (const MarketId market : markets) {
     if (listings_[market].state != MarketState::settled) sell_slices(account, market, turn);
   }
+  bool is_due = needs_backstop(account, group);
+  if (turn == Turn::closing) {
+    const int64_t step = find_closing_step(account, group).value_or(INT64_MAX);
+    is_due = step <= move_.step + (bug_ == Bug::closes_one_step_late ? 1 : 0) ||
+             (step < find_last_step() && !can_liquidate());
+  }
   const int64_t overdrawn_work = std::max<int64_t>(-work_.liquidation, 0);
   work_.steps += kept_steps;
   work_.liquidation += kept_work + overdrawn_work;
   for (const MarketId market : markets) {
-    if (!has_final_mark(market) && (turn == Turn::closing || needs_backstop(account, group)))
-      deleverage(account, market);
+    if (get_holding(account, market).size == 0 || !can_liquidate()) continue;
+    const bool is_needed = is_limited ? is_due && !check_safety(account, group, turn)
+                                      : turn == Turn::closing || needs_backstop(account, group);
+    if (is_needed && !has_final_mark(market)) deleverage(account, market, turn);
   }
   work_.liquidation -= overdrawn_work;
 
@@ -97,11 +151,15 @@ void Model::liquidate(AccountIndex account, Group group, Turn turn) {
 }
 
 void Model::run_turn(AccountIndex account, Turn turn, const std::function<bool(Group)>& is_selected) {
-  const int64_t trigger_steps = run_account_triggers(account);
+  const auto select_groups = [&] {
+    std::vector<Group> groups = list_groups(account);
+    std::erase_if(groups, std::not_fn(is_selected));
+    return groups;
+  };
+  const bool is_closing = turn == Turn::closing && rules_.fires_stops_before_closing;
+  const int64_t trigger_steps = run_account_triggers(account, is_closing ? select_groups() : std::vector<Group>());
   work_.liquidation -= 4 + count_positions(account);
-  std::vector<Group> groups = list_groups(account);
-  std::erase_if(groups, std::not_fn(is_selected));
-  for (const Group group : groups) liquidate(account, group, turn);
+  for (const Group group : select_groups()) liquidate(account, group, turn);
   work_.steps -= trigger_steps;
   queue_review(account);
 }

@@ -14,7 +14,11 @@ Integer Model::get_notional(AccountIndex account, MarketId market) const {
 }
 
 Integer Model::get_initial(AccountIndex account, MarketId market, const Integer& lots) const {
-  const Integer notional = get_value(market, listings_[market].mark, lots);
+  return get_initial_at(account, market, listings_[market].mark, lots);
+}
+
+Integer Model::get_initial_at(AccountIndex account, MarketId market, int64_t price, const Integer& lots) const {
+  const Integer notional = get_value(market, price, lots);
   Integer margin;
   for (const MarginTier& tier : listings_[market].parameters.tiers) {
     if (notional >= tier.notional_floor.value) margin = round_up(notional * tier.initial_margin_bps, 10'000);
@@ -34,10 +38,14 @@ Integer Model::get_profit(AccountIndex account, MarketId market) const {
          get_owed_funding(account, market);
 }
 
-// Each band of notional pays its own tier's rate, like a progressive tax.
 Integer Model::get_position_maintenance(AccountIndex account, MarketId market) const {
+  return get_maintenance_of(market, get_notional(account, market));
+}
+
+// Each band of notional pays its own tier's rate, like a progressive tax.
+Integer Model::get_maintenance_of(MarketId market, Integer notional) const {
   const auto& tiers = listings_[market].parameters.tiers;
-  Integer rest = get_notional(account, market);
+  Integer rest = std::move(notional);
   Integer total;
   for (auto tier = tiers.rbegin(); tier != tiers.rend(); ++tier) {
     if (rest < tier->notional_floor.value) continue;

@@ -12,9 +12,9 @@ bool Model::is_fresh(MarketId market) const {
          time_ms_ <= listing.mark_time_ms + listing.parameters.oracle_max_age_ms;
 }
 
-int64_t Model::get_band_limit(MarketId market, int sign) const {
+int64_t Model::get_band_limit(MarketId market, int sign, int64_t center) const {
   const Listing& listing = listings_[market];
-  const Integer limit = listing.report + sign * (Integer(listing.report) * listing.parameters.price_band_bps / 10'000);
+  const Integer limit = center + sign * (Integer(center) * listing.parameters.price_band_bps / 10'000);
   return static_cast<int64_t>(std::clamp<Integer>(limit, 1, raise_two(46) / listing.parameters.tick_lot_value));
 }
 
@@ -56,8 +56,10 @@ Refusal Model::set_oracle_price(MarketId market, int64_t price) {
     listing.replaced_marks.emplace(height_, listing.report);
     listing.daily_marks[0].insert(listing.report);
     if (abs(Integer(price - listing.report)) * 10'000 >
-        Integer(listing.report) * listing.parameters.tiers[0].maintenance_margin_bps)
+        Integer(listing.report) * listing.parameters.tiers[0].maintenance_margin_bps) {
       listing.jump_marks[0].insert(listing.report);
+      if (rules_.keeps_only_earned_profit) listing.jumps.push_back(listing.report);
+    }
   }
   listing.awaits_report = false;
   listing.report = price;
@@ -78,7 +80,13 @@ void Model::update_freeze(MarketId market) {
       const Integer profit = get_kept_profit(account, market);
       if (profit == 0) continue;
       const Integer other_profit = get_valuation(account).kept_profit - profit;
-      set_floor(account, std::min(other_profit, traders_[account].kept_profit_limit) + profit);
+      const Integer old_floor = std::min(other_profit, traders_[account].kept_profit_limit);
+      Integer net_profit = other_profit + profit;
+      for (const MarketId other : list_markets(account, Group())) {
+        if (other != market && rules_.keeps_only_earned_profit)
+          net_profit -= get_doubtful_gain(account, other, listings_[other].mark, -1);
+      }
+      set_floor(account, std::max(old_floor, std::min(old_floor + profit, net_profit)));
       if (count_positions(account) < 2) continue;
       add_to_review_queue(account);
       if (move_.step_count > 0) move_.changed_accounts.insert(account);
@@ -107,9 +115,9 @@ bool Model::set_market_state(MarketId market, MarketState state, int64_t price) 
   if (old_state == MarketState::paused) listings_[market].awaits_report = true;
   if (state == MarketState::settled) listings_[market].awaits_report = false;
   update_freeze(market);
-  if (state != MarketState::settled) return true;
-  listings_[market].premium_integral = listings_[market].measured_ms = 0;
-  has_settled_market_ = true;
+  if (state == MarketState::settled || (state == MarketState::paused && rules_.drops_premium_at_pause))
+    listings_[market].premium_integral = listings_[market].measured_ms = 0;
+  has_settled_market_ |= state == MarketState::settled;
   return true;
 }
 

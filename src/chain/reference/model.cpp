@@ -16,7 +16,7 @@ void Model::begin_block(uint64_t height, uint64_t time_ms, const RiskWork& work)
   ++block_count_;
   last_old_sequence_ = next_sequence_;
   steps_ = {};
-  work_ = work;
+  block_work_ = work_ = work;
   bulk_cancels_left_ = 8'192;
   invalidate_valuations();
   erase_empty_holdings();
@@ -38,6 +38,7 @@ void Model::end_block() {
   bool are_marks_current = true;
   for (size_t market = 0; market < listings_.size(); ++market) are_marks_current &= !is_suspended(market);
   if (!is_review_behind_ && are_marks_current) run_liquidations();
+  cancel_unfillable_orders();
   if (move_.step_count == 0) close_settled_markets();
   finish_deferred_cancels();
   trim_unbacked_state();

@@ -22,7 +22,10 @@ class Model {
   Model(const std::vector<protocol::MarketParameters>& markets, uint32_t account_count, Bug bug = Bug::none);
 
   // Call it between blocks. A new model has the latest version.
-  void set_version(protocol::ProtocolVersion version) { rules_ = Rules(version); }
+  void set_version(protocol::ProtocolVersion version) {
+    rules_ = Rules(version);
+    invalidate_valuations();
+  }
   void begin_block(uint64_t height, uint64_t time_ms, const RiskWork& work = {});
   void end_block();
   void add_market(const protocol::MarketParameters& parameters);
@@ -112,6 +115,7 @@ class Model {
   void finish_deferred_cancels();
   bool has_expired(const PlaceOrder& order) const;
   void cancel_expired_orders();
+  void cancel_unfillable_orders();
   bool has_resting_order(AccountIndex account, MarketId market) const;
   int64_t count_orders(AccountIndex account, bool counts_triggers) const;
 
@@ -140,6 +144,8 @@ class Model {
   // matching.cpp
   const OpenOrder* find_best(MarketId market, int sign, int64_t limit) const;
   Step plan_step(AccountIndex account, const PlaceOrder& order, const OpenOrder& resting, bool is_liquidation);
+  Step plan_fill(AccountIndex account, const PlaceOrder& order, const OpenOrder& resting, int64_t size,
+                 bool is_liquidation);
   Leg make_maker_leg(const OpenOrder& resting, int64_t size) const;
   std::optional<CancelReason> match(AccountIndex account, PlaceOrder& order, bool is_liquidation, int64_t& steps_left);
   std::pair<bool, int64_t> simulate_match(AccountIndex account, PlaceOrder order, int64_t step_limit);
@@ -150,6 +156,7 @@ class Model {
   Integer get_fee(MarketId market, int64_t price, int64_t size, int64_t ppm) const;
   Integer sum_volume(const std::map<uint64_t, Integer>& daily_volumes) const;
   protocol::FeeTier get_rates(AccountIndex account, MarketId market) const;
+  int64_t get_least_liquidation_ppm(MarketId market) const;
   void add_volume(AccountIndex account, const Integer& notional);
 
   // pegs.cpp
@@ -192,9 +199,11 @@ class Model {
   Integer get_value(MarketId market, const Integer& price, const Integer& size) const;
   Integer get_notional(AccountIndex account, MarketId market) const;
   Integer get_initial(AccountIndex account, MarketId market, const Integer& lots) const;
+  Integer get_initial_at(AccountIndex account, MarketId market, int64_t price, const Integer& lots) const;
   Integer get_initial(AccountIndex account, Group group) const;
   Integer get_profit(AccountIndex account, MarketId market) const;
   Integer get_position_maintenance(AccountIndex account, MarketId market) const;
+  Integer get_maintenance_of(MarketId market, Integer notional) const;
   Group get_group(AccountIndex account, MarketId market) const;
   std::vector<Group> list_groups(AccountIndex account) const;
   std::vector<MarketId> list_markets(AccountIndex account, Group group) const;
@@ -209,7 +218,10 @@ class Model {
 
   // marks.cpp
   bool is_fresh(MarketId market) const;
-  int64_t get_band_limit(MarketId market, int sign) const;
+  int64_t get_band_limit(MarketId market, int sign) const {
+    return get_band_limit(market, sign, listings_[market].report);
+  }
+  int64_t get_band_limit(MarketId market, int sign, int64_t center) const;
   Refusal check_mark(MarketId market, int64_t price) const;
   void expire_recent_marks();
   void update_freeze(MarketId market);
@@ -246,6 +258,10 @@ class Model {
   int64_t get_bankruptcy_price(AccountIndex account, MarketId market) const;
   bool can_liquidate() const { return work_.steps > 0 && work_.liquidation > 0; }
   void charge_valuation(AccountIndex account);
+  int64_t get_closing_limit(AccountIndex account, MarketId market) const;
+  Integer get_slice(AccountIndex account, MarketId market) const;
+  Integer get_equity_at_reports(AccountIndex account, Group group) const;
+  bool check_safety(AccountIndex account, Group group, Turn turn);
   void sell_slices(AccountIndex account, MarketId market, Turn turn);
   void liquidate(AccountIndex account, Group group, Turn turn);
   void run_turn(AccountIndex account, Turn turn, const std::function<bool(Group)>& is_selected);
@@ -255,11 +271,12 @@ class Model {
   Integer get_ranking_equity(AccountIndex account, MarketId market);
   void rank_holders(MarketId market, int sign);
   void expire_rankings();
-  void deleverage(AccountIndex account, MarketId market);
+  void deleverage(AccountIndex account, MarketId market, Turn turn);
 
   // withdrawals.cpp
   Integer get_held_equity(AccountIndex account, MarketId market) const;
-  Integer get_doubtful_gain(AccountIndex account, MarketId market, int64_t mark) const;
+  Integer get_held_loss(AccountIndex account, MarketId market) const;
+  Integer get_doubtful_gain(AccountIndex account, MarketId market, int64_t mark, int sign = 1) const;
   Integer get_kept_profit(AccountIndex account, MarketId market) const;
   Integer get_floor(AccountIndex account) const;
   void set_floor(AccountIndex account, const Integer& floor);
@@ -295,7 +312,7 @@ class Model {
   void fire_trigger(AccountIndex account, ClientOrderId id);
   int64_t fire_market_triggers(MarketId market, int64_t max_count);
   void run_triggers();
-  int64_t run_account_triggers(AccountIndex account);
+  int64_t run_account_triggers(AccountIndex account, const std::vector<Group>& closing_groups);
 
   // switches.cpp
   Refusal act(AccountIndex account, const protocol::SetDeadManSwitch& action);
@@ -319,11 +336,14 @@ class Model {
   void cancel_orders_above(AccountIndex account, const Integer& max_count);
   void reset_idle_settings(AccountIndex account);
   void trim_unbacked_state();
+  uint64_t get_retry_deadline(const Integer& required_usd, const Integer& notional) const;
 
   Bug bug_;
   Rules rules_{protocol::latest_protocol_version};
   Move move_;
   RiskWork work_;
+  RiskWork block_work_;              // What the block began with.
+  int64_t turn_position_count_ = 0;  // The positions with a fresh mark that the current group had when its turn began.
   std::deque<AccountIndex> review_queue_;
   bool is_review_behind_ = false;
   std::set<std::pair<int64_t, AccountIndex>> liquidation_queue_;
@@ -340,7 +360,9 @@ class Model {
   std::vector<std::pair<AccountIndex, MarketId>> emptied_holdings_;
   int64_t next_sequence_ = 0;
   int64_t last_old_sequence_ = 0;  // Orders with a later sequence entered in this block.
-  std::map<int64_t, std::pair<AccountIndex, ClientOrderId>> fired_triggers_;  // By sequence.
+  std::map<std::pair<uint64_t, int64_t>, std::pair<AccountIndex, ClientOrderId>>
+      fired_triggers_;                                                 // By deadline and sequence.
+  std::vector<std::pair<OpenOrder, CancelReason>> unfillable_orders_;  // The end of the block cancels them.
   std::set<std::tuple<uint64_t, AccountIndex, ClientOrderId>> expiries_;
   std::vector<std::tuple<AccountIndex, ClientOrderId, CancelReason>> ended_orders_;  // In this block.
   std::map<AccountIndex, DeferredCancels> deferred_cancels_;

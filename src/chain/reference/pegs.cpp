@@ -44,6 +44,7 @@ void Model::resolve_crossed_order(OpenOrder open) {
 // fill. The markets take turns at going first.
 void Model::match_crossed_pegs() {
   steps_ = {};
+  cancel_unfillable_orders();
   int count = 0;
   for (size_t turn = 0; turn < listings_.size(); ++turn) {
     const MarketId market = (height_ + turn) % listings_.size();
@@ -54,6 +55,7 @@ void Model::match_crossed_pegs() {
       const bool is_bid_first =
           find_violated_term(bid->order) || (bid->order.peg_offset && !find_violated_term(ask->order));
       resolve_crossed_order(is_bid_first ? *bid : *ask);
+      cancel_unfillable_orders();
     }
   }
 }

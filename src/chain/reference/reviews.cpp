@@ -86,8 +86,18 @@ void Model::review_account(AccountIndex account) {
     if (list_fresh_markets(account, group).empty()) continue;
     const bool is_waiting = trader.groups_in_liquidation.contains(group) && !needs_backstop(account, group);
     const Integer ratio = get_equity(account, group) * raise_two(20) / get_required_equity(account, group);
-    priorities.insert(static_cast<int64_t>(ratio + (is_waiting ? raise_two(20) : 0)));
+    Integer notional;
+    for (const MarketId market : markets) notional += get_notional(account, market);
+    const Integer rank =
+        is_waiting && rules_.shares_retries_by_notional
+            ? get_retry_deadline(10'000 * (4 + count_positions(account) + count_orders(account, true)), notional)
+            : ratio;
+    priorities.insert(static_cast<int64_t>(rank + (is_waiting ? raise_two(20) : 0)));
   }
+  // A waiting account keeps its deadline.
+  if (!priorities.empty() && rules_.shares_retries_by_notional && trader.priority >= raise_two(20) &&
+      liquidation_queue_.contains({trader.priority, account}))
+    priorities.insert(trader.priority);
   if (!priorities.empty()) {
     liquidation_queue_.erase({trader.priority, account});
     trader.priority = *priorities.begin() * (bug_ == Bug::best_account_liquidated_first ? -1 : 1);

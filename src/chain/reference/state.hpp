@@ -26,8 +26,8 @@ using Group = std::optional<MarketId>;
 // A fault planted on purpose, to show that the comparison would notice one.
 TUVALO_NAMED_ENUM(Bug, none, newest_order_first, larger_modify_keeps_priority, fee_rounds_down, no_instant_loss,
                   no_maker_margin_check, no_reduce_only_cap, no_tier_deduction, funding_charges_halts,
-                  best_account_liquidated_first, closes_one_step_late, deleverage_at_mark, no_id_blocking,
-                  kept_profit_pays_losses, volume_never_expires, liquidation_pays_rebate, no_transfer_hold,
+                  best_account_liquidated_first, closes_one_step_late, deleverage_at_bankruptcy_price, no_id_blocking,
+                  kept_profit_pays_losses, volume_never_expires, liquidation_pays_no_rebate, no_transfer_hold,
                   protection_caps_no_fill, pegged_order_first, no_peg_limit, attachment_keeps_its_size,
                   trailing_peak_stays)
 
@@ -37,6 +37,16 @@ struct Rules {
 
   protocol::ProtocolVersion version;
   bool cancels_precede_mark_move = version >= 5;
+  bool limits_forced_closes = version >= 5;
+  bool fires_stops_before_closing = version >= 5;
+  bool allows_closes_above_maintenance = version >= 5;
+  bool isolates_added_margin = version >= 5;
+  bool splits_reversing_fills = version >= 5;
+  bool drops_premium_at_pause = version >= 5;
+  bool ignores_unfillable_orders = version >= 5;
+  bool keeps_only_earned_profit = version >= 5;
+  bool pays_rebates_in_liquidations = version >= 5;
+  bool shares_retries_by_notional = version >= 5;
 };
 
 struct AccountEvent {
@@ -57,6 +67,7 @@ struct BySign {
 struct Holding {
   Integer size, entry_notional, margin, funding_index;
   BySign<Integer> open_lots;  // Of its resting orders that are not reduce-only.
+  size_t jump_count = 0;      // The size of Listing::jumps when it last grew.
   int leverage = 0;
   bool is_isolated = false;
 
@@ -70,13 +81,14 @@ struct Holding {
 
 // What one holding adds to its account, or the sum over an account's holdings.
 struct Valuation {
-  Integer profit, initial, maintenance, held, kept_profit;  // Of the cross group.
+  Integer profit, initial, maintenance, held, held_loss, kept_profit;  // Of the cross group.
   Integer isolated_margin, isolated_collateral;
   int64_t position_count = 0;
 
   void add_valuation(const Valuation& other, int sign) {
-    for (const auto field : {&Valuation::profit, &Valuation::initial, &Valuation::maintenance, &Valuation::held,
-                             &Valuation::kept_profit, &Valuation::isolated_margin, &Valuation::isolated_collateral})
+    for (const auto field :
+         {&Valuation::profit, &Valuation::initial, &Valuation::maintenance, &Valuation::held, &Valuation::held_loss,
+          &Valuation::kept_profit, &Valuation::isolated_margin, &Valuation::isolated_collateral})
       this->*field += sign * (other.*field);
     position_count += sign * other.position_count;
   }
@@ -87,12 +99,13 @@ struct OpenOrder {
   AccountIndex owner = 0;
   PlaceOrder order;
   int64_t filled = 0;
-  int64_t sequence = 0;        // Its time priority.
-  bool is_dormant = false;     // A reduce-only trigger order that has no position to close yet.
-  bool has_fired = false;      // A trigger order whose remainder is tried again in each block.
-  bool is_unfilled = false;    // An attached order whose entry has not opened the current position.
-  ClientOrderId entry_id = 0;  // Of an attached order.
-  bool is_trailing = false;    // A trailing stop that has started.
+  int64_t sequence = 0;         // Its time priority.
+  bool is_dormant = false;      // A reduce-only trigger order that has no position to close yet.
+  bool has_fired = false;       // A trigger order whose remainder is tried again in each block.
+  bool is_unfilled = false;     // An attached order whose entry has not opened the current position.
+  ClientOrderId entry_id = 0;   // Of an attached order.
+  bool is_trailing = false;     // A trailing stop that has started.
+  uint64_t retry_deadline = 0;  // If it has fired.
 };
 
 struct TrailingStop {
@@ -188,7 +201,7 @@ struct RiskWork {
   int64_t free_reviews = 0;
 };
 
-// A closing turn ends all of a group's positions. The others stop at its maintenance margin.
+// A closing turn makes a group safe for the rest of a move. The others stop at its maintenance margin.
 enum class Turn : uint8_t { first, resumed, closing };
 
 struct Move {
@@ -220,6 +233,7 @@ struct Listing {
   protocol::MarketState state = protocol::MarketState::trading;
   std::multimap<uint64_t, int64_t> replaced_marks;  // By the height that replaced them.
   std::array<std::set<int64_t>, 2> daily_marks, jump_marks;
+  std::vector<int64_t> jumps;  // The marks that jumps have replaced since version 5.
   Integer funding_index, due_funding, move_funding, applied_funding, funding_drift;
   Integer premium_integral, measured_ms;  // Of the current hour.
   bool awaits_report = false;             // Since the end of a pause.

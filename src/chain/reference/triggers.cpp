@@ -101,6 +101,10 @@ void Model::queue_retry(OpenOrder open) {
   open.sequence = next_sequence_;
   open.has_fired = true;
   open.is_trailing = false;
+  if (rules_.shares_retries_by_notional) {
+    open.retry_deadline =
+        get_retry_deadline(100'000 * (count_orders(open.owner, true) + 1), get_notional(open.owner, open.order.market));
+  }
   store_order(open);
 }
 
@@ -141,7 +145,8 @@ void Model::fire_trigger(AccountIndex account, ClientOrderId id) {
   if (!open.has_fired && order.is_attached) cancel_linked_orders(open);
 
   const bool may_close = opposing > 0 && !is_conditional(order);
-  if (!order.reduce_only && !(may_close && order.type == OrderType::market && order.size.value <= opposing)) {
+  const bool must_close = order.size.value <= opposing ? order.type == OrderType::market : is_suspended(order.market);
+  if (!order.reduce_only && !(may_close && must_close)) {
     const Refusal refusal = enter_new(account, order, std::nullopt);
     if (!refusal) return;
     if (!may_close) {
@@ -154,13 +159,13 @@ void Model::fire_trigger(AccountIndex account, ClientOrderId id) {
   close_position(open);
 }
 
-// The fired orders take turns, with half of the steps.
+// The fired orders go by their deadlines, each once, with half of the steps.
 void Model::retry_fired_triggers() {
-  const int64_t last_sequence = next_sequence_;
-  for (int count = 0; count < 1'024 && steps_.total < 4'096 && !fired_triggers_.empty() &&
-                      fired_triggers_.begin()->first <= last_sequence;
-       ++count) {
-    const auto [account, id] = fired_triggers_.begin()->second;
+  int count = 0;
+  for (const auto& [rank, key] : std::vector(fired_triggers_.begin(), fired_triggers_.end())) {
+    if (!fired_triggers_.contains(rank)) continue;
+    if (++count > 1'024 || steps_.total >= 4'096) return;
+    const auto [account, id] = key;
     if (finish_trigger_cancel(account, id)) continue;
     if (is_active(find_order(account, id)->order.market)) {
       fire_trigger(account, id);
@@ -212,7 +217,7 @@ void Model::run_triggers() {
 }
 
 // Returns the match steps taken.
-int64_t Model::run_account_triggers(AccountIndex account) {
+int64_t Model::run_account_triggers(AccountIndex account, const std::vector<Group>& closing_groups) {
   std::vector<PlaceOrder> due;
   for (const auto& [id, open] : traders_[account].triggers) {
     if (!open.is_dormant && !open.is_unfilled && is_due(open, listings_[open.order.market].mark))
@@ -224,9 +229,11 @@ int64_t Model::run_account_triggers(AccountIndex account) {
   for (const PlaceOrder& order : due) {
     const Group group = get_group(account, order.market);
     const Integer opposing = -to_sign(order.side) * get_holding(account, order.market).size;
-    const bool only_reduces = opposing > 0 && (order.reduce_only || order.size.value <= opposing);
-    if (is_suspended(order.market) && !(only_reduces && get_equity(account, group) < get_maintenance(account, group)))
-      continue;
+    const bool only_reduces = opposing > 0 && (order.reduce_only || order.size.value <= opposing ||
+                                               (rules_.fires_stops_before_closing && !is_conditional(order)));
+    const bool is_at_risk =
+        std::ranges::count(closing_groups, group) > 0 || get_equity(account, group) < get_maintenance(account, group);
+    if (is_suspended(order.market) && !(only_reduces && is_at_risk)) continue;
     // An earlier order may have closed the position, which cancels or disarms the reduce-only ones.
     if (finish_trigger_cancel(account, order.client_order_id)) continue;
     if (const OpenOrder* open = find_order(account, order.client_order_id); open != nullptr && !open->is_unfilled)

@@ -5,12 +5,21 @@ namespace tuvalo::reference {
 
 using namespace protocol;
 
+// At the report or at an announced price.
+Integer Model::get_held_loss(AccountIndex account, MarketId market) const {
+  const Listing& listing = listings_[market];
+  Integer loss;
+  for (const int64_t price : {listing.report, listing.announced_price}) {
+    if (price != 0) loss = std::max(loss, get_value(market, listing.mark - price, get_holding(account, market).size));
+  }
+  return loss;
+}
+
 Integer Model::get_held_equity(AccountIndex account, MarketId market) const {
   const Listing& listing = listings_[market];
   const Integer& size = get_holding(account, market).size;
   const auto get_loss = [&](int64_t price) { return get_value(market, listing.mark - price, size); };
-  Integer loss = std::max<Integer>(get_loss(listing.report), 0);
-  if (listing.announced_price != 0) loss = std::max(loss, get_loss(listing.announced_price));
+  Integer loss = get_held_loss(account, market);
   if (is_trusted(market)) return loss;
   for (const std::set<int64_t>& marks : listing.daily_marks) {
     if (size < 0 && !marks.empty()) loss = std::max(loss, get_loss(*marks.rbegin()));
@@ -19,18 +28,25 @@ Integer Model::get_held_equity(AccountIndex account, MarketId market) const {
 }
 
 // What the position would lose if a frozen mark returned to one that a jump replaced, or to any recent one that is no
-// worse than its entry price.
-Integer Model::get_doubtful_gain(AccountIndex account, MarketId market, int64_t mark) const {
+// worse than its entry price. A `sign` of -1 gives the same for the opposite position.
+Integer Model::get_doubtful_gain(AccountIndex account, MarketId market, int64_t mark, int sign) const {
   const Listing& listing = listings_[market];
   const Holding& holding = get_holding(account, market);
+  const Integer size = sign * holding.size;
   const auto get_gain = [&](const std::set<int64_t>& marks) -> Integer {
     if (marks.empty()) return 0;
-    return get_value(market, mark - (holding.size > 0 ? *marks.begin() : *marks.rbegin()), holding.size);
+    return get_value(market, mark - (size > 0 ? *marks.begin() : *marks.rbegin()), size);
   };
-  const Integer profit = get_value(market, mark, holding.size) - holding.size.sign() * holding.entry_notional;
+  const Integer profit = get_value(market, mark, size) - size.sign() * holding.entry_notional;
+  // Only the last 16 jumps count, and only those since the position last grew.
+  const auto own_jump_count = static_cast<ptrdiff_t>(std::min<size_t>(listing.jumps.size() - holding.jump_count, 16));
+  const Integer own_jump_gain = get_gain({listing.jumps.end() - own_jump_count, listing.jumps.end()});
   Integer kept;
-  for (const size_t day : {0, 1})
-    kept = std::max({kept, get_gain(listing.jump_marks[day]), std::min(profit, get_gain(listing.daily_marks[day]))});
+  for (const size_t day : {0, 1}) {
+    Integer jump_gain = get_gain(listing.jump_marks[day]);
+    if (rules_.keeps_only_earned_profit) jump_gain = std::min(jump_gain, own_jump_gain);
+    kept = std::max({kept, jump_gain, std::min(profit, get_gain(listing.daily_marks[day]))});
+  }
   return kept;
 }
 

@@ -37,6 +37,7 @@ FillChecker::FillChecker(const Genesis& genesis, const InitialAccounts& accounts
                          ModelFactory make_upgrade_model)
     : findings_(findings),
       replayer_(genesis, accounts, select_model(genesis, make_upgrade_model)),
+      forced_fill_checker_(genesis),
       coverages_(accounts.trader_count),
       max_setup_slot_count_((accounts.trader_count + accounts.registration_retry_count) * registration_slot_count) {
   if (!accounts.missing_order_cause.empty())
@@ -131,6 +132,9 @@ Objection FillChecker::recompute_block(const PublishedResult& result, std::span<
   if (Objection objection = replayer_.replay_block(result, orders, updates)) return objection;
   compare_with_reference(result, orders, updates);
   if (Objection objection = may_fund_pay ? std::nullopt : find_fund_payment(updates)) return objection;
+  // An inherited bankruptcy is deleveraged beyond the mark.
+  if (Objection objection = forced_fill_checker_.check_block(result, updates); objection && !may_fund_pay)
+    return objection;
   const auto is_covered = [&](const Coverage& coverage) {
     return coverage.covered_height == 0 || coverage.covered_height >= height_;
   };

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "audit/block_replayer.hpp"
+#include "audit/forced_fill_checker.hpp"
 #include "audit/order_ledger.hpp"
 
 namespace tuvalo::audit {
@@ -48,6 +49,7 @@ class FillChecker {
 
   Findings& findings_;
   BlockReplayer replayer_;
+  ForcedFillChecker forced_fill_checker_;
   // On a chain that started under earlier rules: the reference model, until it first differs.
   std::optional<BlockReplayer> reference_replayer_;
   std::optional<Height> last_reference_height_;
