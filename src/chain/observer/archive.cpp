@@ -88,6 +88,8 @@ Result<std::unique_ptr<Archive>> Archive::open(const ObserverConfig& config, con
   TUVALO_TRY(archive->history_file_.open(archive->history_path_));
   TUVALO_TRY(archive->load_progress(chain_id, config.data_directory));
   archive->results_ = TUVALO_TRY(storage::ResultStore::open(file_system, {config.data_directory / "results"}));
+  if (archive->results_->get_heights(storage::ResultPart::updates).get_last())
+    return make_error("data_directory {} is a validator's; give the observer its own", config.data_directory.string());
   TUVALO_TRY(check_stored_genesis(config, *archive->results_));
   archive->log_ = TUVALO_TRY(storage::BatchLog::open(file_system, {body_directory, config.max_body_bytes},
                                                      *archive->progress_.last_block))

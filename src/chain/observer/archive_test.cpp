@@ -79,5 +79,23 @@ TEST(Archive, WithoutItsIndexItStopsAtAnotherBranch) {
   EXPECT_THAT([&] { observer.poll_upstream(); }, testing::ThrowsMessage<std::runtime_error>(HasSubstr("FORK")));
 }
 
+TEST(ObserverDirectoryTest, AValidatorsDirectoryIsRefused) {
+  const api::ServedChain chain;
+  const storage::TemporaryDirectory directory;
+  ObserverConfig config;
+  config.genesis = chain.genesis;
+  config.data_directory = directory.get_path();
+  crypto::SeededRandom random(1);
+  {
+    const auto store = require_value(storage::ResultStore::open(
+        storage::get_posix_file_system(),
+        {config.data_directory / "results", storage::StorageKey(crypto::SecretKey(), random)}));
+    require_value(store->put_updates(protocol::Height(1), {}));
+    require_value(store->sync());
+  }
+  const auto archive = Archive::open(config, chain.chain_id);
+  EXPECT_THAT(archive ? "" : archive.error().message, testing::HasSubstr("is a validator's"));
+}
+
 }  // namespace
 }  // namespace tuvalo::observer

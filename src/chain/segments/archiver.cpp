@@ -112,8 +112,10 @@ StorageResult<bool> Archiver::verify_expired_group(Target& target, uint64_t end_
   const uint64_t end_absent_group = std::min(first_held_group, find_stored_group(store_, target.kept_group));
   if (target.kept_group >= std::max(end_expired_group, end_absent_group)) return false;
   const uint64_t next_group = std::max(end_absent_group, target.kept_group + 1);
-  TUVALO_TRY(check_lower_groups(target.archive, next_group - 1));
-  TUVALO_TRY(verify_group(target.archive, next_group - 1, next_group == target.kept_group + 1));
+  if (next_group > std::min(end_absent_group, target.archive.get_first_group())) {
+    TUVALO_TRY(check_lower_groups(target.archive, next_group - 1));
+    TUVALO_TRY(verify_group(target.archive, next_group - 1, next_group == target.kept_group + 1));
+  }
   target.kept_group = next_group;
   return true;
 }

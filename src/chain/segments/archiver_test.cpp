@@ -206,6 +206,10 @@ TEST_F(ArchiverTest, AnEmptyDiskSkipsOnlyWhatTheArchiveReaches) {
   EXPECT_EQ(run_on_new_disk(open_server("/first"), Height(1)).first_needed_height, Height(3072));
   EXPECT_EQ(run_on_new_disk(open_server("/first"), Height(2048), 100'000).first_kept_height, Height(2048))
       << "A20: its retention exceeds that of its peers";
+  EXPECT_EQ(
+      run_on_new_disk({disk_, {.directory = "/second", .first_height = Height(3072)}}, Height(2048)).first_kept_height,
+      Height(2048))
+      << "A24: the archive need not hold what no validator holds, but must hold the rest";
 
   require_value(disk_.remove_file(get_path("/first", 1024)));
   const ArchiverProgress progress = run_on_new_disk(open_server("/first"), Height(1024));

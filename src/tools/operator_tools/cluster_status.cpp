@@ -36,6 +36,7 @@ void visit_optional_fields(auto& status, const auto& visit) {
   visit("release", status.release);
   visit("protocol_version", status.protocol_version);
   visit("supported_protocol_version", status.supported_protocol_version);
+  visit("first_height", status.first_height);
   visit("history_start_height", status.history_start_height);
   visit("missing_history_blocks", status.missing_history_blocks);
   visit("is_backfilling", status.is_backfilling);
@@ -210,6 +211,20 @@ std::vector<std::string> ValidatorProbe::list_problems() const {
   return problems;
 }
 
+void ClusterStatus::discount_pruned_history() {
+  uint64_t first_unpruned_height = 1;
+  for (const ValidatorProbe& probe : validators) {
+    if (probe.status) first_unpruned_height = std::max(first_unpruned_height, probe.status->first_height);
+  }
+  for (ValidatorProbe& probe : validators) {
+    if (!probe.status || probe.status->is_backfilling) continue;
+    NodeStatus& status = *probe.status;
+    if (status.history_start_height <= first_unpruned_height &&
+        status.first_height + status.missing_history_blocks == status.history_start_height)
+      status.missing_history_blocks = 0;
+  }
+}
+
 ClusterHealth ClusterStatus::get_health() const {
   if (std::ranges::all_of(validators,
                           [](const ValidatorProbe& probe) { return probe.is_healthy() || probe.is_abandoned; }))
@@ -238,6 +253,7 @@ Result<ClusterStatus> fetch_cluster_status(const std::string& url, Duration time
     cluster.entry_status = entry;
   }
   TUVALO_TRY(add_jailed_validators(cluster, timeout));
+  cluster.discount_pruned_history();
   return cluster;
 }
 

@@ -21,6 +21,7 @@ struct NodeStatus {
   std::string release = "-";
   uint64_t protocol_version = 1;  // of `epoch`
   uint64_t supported_protocol_version = 1;
+  uint64_t first_height = 1;
   uint64_t history_start_height = 0;  // zero if unknown
   uint64_t missing_history_blocks = 0;
   bool is_backfilling = false;
@@ -58,6 +59,8 @@ struct ClusterStatus {
   NodeStatus entry_status;  // of the node that named the validators
   std::vector<ValidatorProbe> validators;
 
+  // A newcomer cannot fetch what its peers have archived and pruned, so those heights do not count as missing.
+  void discount_pruned_history();
   ClusterHealth get_health() const;
   // The status with the highest finalized height.
   const NodeStatus& get_newest_status() const;
