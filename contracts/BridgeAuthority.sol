@@ -26,19 +26,22 @@ abstract contract BridgeAuthority {
 
     bytes32 public immutable tuvaloChainId;
     uint32 public immutable disputeSeconds;
+    /// @notice A dispute period or a hold also lasts this many blocks, so an outage of the chain cannot use it up.
+    uint32 public immutable disputeBlocks;
     uint32 public immutable handoverSeconds;
     uint16 public immutable lockStakeBps;
 
     /// @notice Each recovery increments it, which voids every earlier statement.
     uint64 public generation;
     bool public isLocked;
-    /// @notice No withdrawal is paid and no set is activated before this time.
+    /// @notice No withdrawal is paid and no set is activated before this time and `holdEndBlock`.
     uint64 public holdEndTime;
     /// @notice Of all generations. Each hold signs it, so no signature counts twice.
     uint32 public holdCount;
     /// @notice The first epoch of each set.
     uint32 public signingEpoch;
     uint32 public governingEpoch;
+    uint64 public holdEndBlock;
     bytes32 public signingSetHash;
     bytes32 public governingSetHash;
     mapping(uint64 generation => mapping(uint32 epoch => Handover)) public handovers;
@@ -65,13 +68,14 @@ abstract contract BridgeAuthority {
     }
 
     modifier whenNotHeld() {
-        require(block.timestamp >= holdEndTime, BridgeHeld(holdEndTime));
+        require(block.timestamp >= holdEndTime && block.number >= holdEndBlock, BridgeHeld(holdEndTime));
         _;
     }
 
     constructor(
         bytes32 chainId,
         uint32 disputePeriod,
+        uint32 disputeBlockCount,
         uint32 delaySeconds,
         uint16 stakeBps,
         uint32 epoch,
@@ -79,6 +83,7 @@ abstract contract BridgeAuthority {
     ) {
         tuvaloChainId = chainId;
         disputeSeconds = disputePeriod;
+        disputeBlocks = disputeBlockCount;
         handoverSeconds = delaySeconds;
         lockStakeBps = stakeBps;
         // The logs then hold the members of every set, which each signed call needs.
@@ -116,8 +121,7 @@ abstract contract BridgeAuthority {
     /// @notice Stops the bridge until a recovery.
     function lock(Validator[] calldata signers, Signature[] calldata signatures) external whenUnlocked {
         _requireLockStake(_hashStatement(StatementKind.Lock, ""), signers, signatures);
-        isLocked = true;
-        emit Locked(generation);
+        _lock();
     }
 
     /// @notice Delays payments and activations for one dispute period from now. It ends by itself, so a validator can
@@ -126,7 +130,13 @@ abstract contract BridgeAuthority {
         _requireLockStake(_hashStatement(StatementKind.Hold, abi.encode(holdCount)), signers, signatures);
         ++holdCount;
         holdEndTime = uint64(block.timestamp) + disputeSeconds;
+        holdEndBlock = uint64(block.number) + disputeBlocks;
         emit Held(holdEndTime);
+    }
+
+    function _lock() internal {
+        isLocked = true;
+        emit Locked(generation);
     }
 
     /// @dev `terms` is the rest of the statement that the governing set's operator keys have signed.
@@ -146,7 +156,7 @@ abstract contract BridgeAuthority {
             signatures
         );
         isLocked = false;
-        holdEndTime = 0;
+        holdEndTime = holdEndBlock = 0;
         emit Recovered(++generation, epoch, nextSet);
         _installSet(epoch, nextSet);
     }

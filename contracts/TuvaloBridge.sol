@@ -12,6 +12,14 @@ import {RateLimit, RateLimits} from "./RateLimits.sol";
 import {Signature, Validator} from "./ValidatorSets.sol";
 import {Withdrawal, Withdrawals} from "./Withdrawals.sol";
 
+/// @notice An earlier contract of the same chain, whose funds a new one takes over.
+interface IPredecessor {
+    function token() external view returns (IERC20Metadata);
+    function tuvaloChainId() external view returns (bytes32);
+    function isLocked() external view returns (bool);
+    function paidAmounts(bytes32 leaf) external view returns (uint256);
+}
+
 struct BridgeConfiguration {
     IERC20Metadata token;
     bytes32 tuvaloChainId;
@@ -22,6 +30,8 @@ struct BridgeConfiguration {
     uint64 hourlyLimit;
     uint64 dailyLimit;
     uint64 relayFee; // Taken from each larger withdrawal, for the sender of the transaction that completes it.
+    uint32 disputeBlocks;
+    IPredecessor predecessor; // Zero for a chain's first contract.
 }
 
 /// @notice One consistent read for a bridge process. The counts let it detect logs that its RPC node omitted.
@@ -42,6 +52,8 @@ struct BridgeSummary {
     uint64 checkpointCount;
     uint128 totalPaid;
     uint32 holdCount;
+    uint32 disputeBlocks;
+    IPredecessor predecessor;
 }
 
 /// @notice Holds the collateral of a Tuvalo chain. It has no owner and cannot be upgraded. See docs/bridge.md.
@@ -57,6 +69,11 @@ contract TuvaloBridge is BridgeAuthority, ReentrancyGuard {
         InsuranceFund
     }
 
+    struct DisputeEnd {
+        uint64 time;
+        uint64 blockNumber;
+    }
+
     uint8 private constant TOKEN_DECIMALS = 6; // One unit is one micro-USD.
     uint16 private constant MAX_LOCK_STAKE_BPS = 3_333;
     uint64 public constant MIN_DEPOSIT = 1_000_000;
@@ -65,16 +82,15 @@ contract TuvaloBridge is BridgeAuthority, ReentrancyGuard {
     IERC20Metadata public immutable token;
     uint64 public immutable relayFee;
     uint64 public immutable firstDepositId;
+    IPredecessor public immutable predecessor;
 
     uint64 public nextDepositId;
     uint64 private _checkpointCount;
     uint128 private _totalPaid;
     RateLimit public hourlyLimit = RateLimit(0, 1 hours, 0, 0);
     RateLimit public dailyLimit = RateLimit(0, 1 days, 0, 0);
-    /// @notice When each checkpoint's dispute period ends.
-    mapping(uint64 generation => mapping(bytes32 withdrawalRoot => uint64 time)) public payoutTimes;
-    /// @notice What has been paid of each withdrawal, under any checkpoint.
-    mapping(bytes32 leaf => uint256 amount) public paidAmounts;
+    mapping(uint64 generation => mapping(bytes32 withdrawalRoot => DisputeEnd)) private _disputeEnds;
+    mapping(bytes32 leaf => uint256 amount) private _paidAmounts;
 
     event Deposited(uint64 indexed id, DepositTarget target, bytes16 account, uint64 amount);
     event CheckpointSubmitted(uint64 withdrawalCount, bytes32 withdrawalRoot, uint64 payoutTime);
@@ -87,6 +103,7 @@ contract TuvaloBridge is BridgeAuthority, ReentrancyGuard {
     error DuplicateCheckpoint(bytes32 withdrawalRoot);
     error UnknownCheckpoint(bytes32 withdrawalRoot);
     error DisputePeriodOpen(uint64 payoutTime);
+    error PredecessorUnlocked();
     error InvalidProof(uint256 index);
     error RecoveryExpired(uint64 expiryTime);
 
@@ -98,6 +115,7 @@ contract TuvaloBridge is BridgeAuthority, ReentrancyGuard {
         BridgeAuthority(
             configuration.tuvaloChainId,
             configuration.disputeSeconds,
+            configuration.disputeBlocks,
             configuration.handoverSeconds,
             configuration.lockStakeBps,
             epoch,
@@ -106,6 +124,7 @@ contract TuvaloBridge is BridgeAuthority, ReentrancyGuard {
     {
         require(configuration.token.decimals() == TOKEN_DECIMALS, InvalidConfiguration("token"));
         require(configuration.disputeSeconds > 0, InvalidConfiguration("disputeSeconds"));
+        require(configuration.disputeBlocks > 0, InvalidConfiguration("disputeBlocks"));
         require(configuration.handoverSeconds > configuration.disputeSeconds, InvalidConfiguration("handoverSeconds"));
         require(
             configuration.lockStakeBps > 0 && configuration.lockStakeBps <= MAX_LOCK_STAKE_BPS,
@@ -115,6 +134,14 @@ contract TuvaloBridge is BridgeAuthority, ReentrancyGuard {
         relayFee = configuration.relayFee;
         nextDepositId = firstDepositId = configuration.firstDepositId;
         _setLimits(configuration.hourlyLimit, configuration.dailyLimit);
+        predecessor = configuration.predecessor;
+        if (address(predecessor) == address(0)) return;
+        require(
+            address(predecessor.token()) == address(token) && predecessor.tuvaloChainId() == tuvaloChainId,
+            InvalidConfiguration("predecessor")
+        );
+        // No bridge process watches it yet. A recovery opens it.
+        _lock();
     }
 
     /// @param accountId The checksummed text, such as "tuvalo1vvn2djx4rqk8m59qyawts2sfnv7re7h4".
@@ -138,7 +165,7 @@ contract TuvaloBridge is BridgeAuthority, ReentrancyGuard {
         Validator[] calldata signers,
         Signature[] calldata signatures
     ) external whenUnlocked {
-        require(payoutTimes[generation][withdrawalRoot] == 0, DuplicateCheckpoint(withdrawalRoot));
+        require(payoutTimes(generation, withdrawalRoot) == 0, DuplicateCheckpoint(withdrawalRoot));
         _requireSigningQuorum(
             StatementKind.Checkpoint,
             abi.encode(withdrawalCount, withdrawalRoot),
@@ -146,7 +173,7 @@ contract TuvaloBridge is BridgeAuthority, ReentrancyGuard {
             signatures
         );
         uint64 payoutTime = uint64(block.timestamp) + disputeSeconds;
-        payoutTimes[generation][withdrawalRoot] = payoutTime;
+        _disputeEnds[generation][withdrawalRoot] = DisputeEnd(payoutTime, uint64(block.number) + disputeBlocks);
         ++_checkpointCount;
         emit CheckpointSubmitted(withdrawalCount, withdrawalRoot, payoutTime);
     }
@@ -159,9 +186,10 @@ contract TuvaloBridge is BridgeAuthority, ReentrancyGuard {
         bytes32 withdrawalRoot,
         Withdrawal[] calldata withdrawals
     ) external whenUnlocked whenNotHeld nonReentrant returns (uint256 totalAmount) {
-        uint64 payoutTime = payoutTimes[generation][withdrawalRoot];
-        require(payoutTime != 0, UnknownCheckpoint(withdrawalRoot));
-        require(block.timestamp >= payoutTime, DisputePeriodOpen(payoutTime));
+        DisputeEnd memory end = _disputeEnds[generation][withdrawalRoot];
+        require(end.time != 0, UnknownCheckpoint(withdrawalRoot));
+        require(block.timestamp >= end.time && block.number >= end.blockNumber, DisputePeriodOpen(end.time));
+        require(address(predecessor) == address(0) || predecessor.isLocked(), PredecessorUnlocked());
         uint256 availableAmount = getAvailableAmount();
         uint256 totalFee = 0;
         for (uint256 index = 0; index < withdrawals.length; ++index) {
@@ -215,8 +243,21 @@ contract TuvaloBridge is BridgeAuthority, ReentrancyGuard {
                 depositCount: nextDepositId - firstDepositId,
                 checkpointCount: _checkpointCount,
                 totalPaid: _totalPaid,
-                holdCount: holdCount
+                holdCount: holdCount,
+                disputeBlocks: disputeBlocks,
+                predecessor: predecessor
             });
+    }
+
+    /// @notice The earliest end of a checkpoint's dispute period, or zero.
+    function payoutTimes(uint64 checkpointGeneration, bytes32 withdrawalRoot) public view returns (uint64) {
+        return _disputeEnds[checkpointGeneration][withdrawalRoot].time;
+    }
+
+    /// @notice What has been paid of a withdrawal, under any checkpoint, by this contract and the earlier ones.
+    function paidAmounts(bytes32 leaf) public view returns (uint256 amount) {
+        amount = _paidAmounts[leaf];
+        if (amount == 0 && address(predecessor) != address(0)) amount = predecessor.paidAmounts(leaf);
     }
 
     /// @notice The most that the limits let withdrawals take now.
@@ -239,7 +280,7 @@ contract TuvaloBridge is BridgeAuthority, ReentrancyGuard {
         bytes32 leaf,
         uint256 maxAmount
     ) private returns (uint256 amount, uint256 fee) {
-        uint256 paidAmount = paidAmounts[leaf];
+        uint256 paidAmount = paidAmounts(leaf);
         amount = Math.min(withdrawal.amount - paidAmount, maxAmount);
         if (amount == 0) return (0, 0);
         uint256 netAmount = withdrawal.amount > relayFee ? withdrawal.amount - relayFee : withdrawal.amount;
@@ -248,7 +289,7 @@ contract TuvaloBridge is BridgeAuthority, ReentrancyGuard {
             emit TransferFailed(leaf);
             return (0, 0);
         }
-        paidAmounts[leaf] = paidAmount + amount;
+        _paidAmounts[leaf] = paidAmount + amount;
         emit WithdrawalPaid(leaf, amount, withdrawal.amount - paidAmount - amount);
     }
 

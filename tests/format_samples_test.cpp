@@ -6,7 +6,9 @@
 #include "api/chain_testing.hpp"
 #include "audit/history.hpp"
 #include "audit/read_log.hpp"
+#include "bridge/alarm_detector.hpp"
 #include "bridge/membership.hpp"
+#include "bridge/stored_file.hpp"
 #include "bridge/withdrawal_log.hpp"
 #include "consensus/safety_record.hpp"
 #include "devnet/devnet.hpp"
@@ -364,6 +366,20 @@ TEST_F(FormatSamplesTest, BridgeDataDirectoryOpens) {
   const bridge::WithdrawalLog log = require_value(bridge::WithdrawalLog::open(path));
   EXPECT_EQ(encode(std::vector(log.get_authorizations().begin(), log.get_authorizations().end())),
             encode(authorizations));
+}
+
+TEST_F(FormatSamplesTest, BridgeHistoryAndTimersOpen) {
+  bridge::FinalHistory history{.contract = {1}, .block = evm::BlockId{2, {3}}, .removed_deposits = {{.id = 4}}};
+  history.history = {.sets = {{Epoch(5), {{{{6}}}, 7}}}, .checkpoints = {{8, {9}, 10, 11}}, .deposits = {{.id = 12}}};
+  history.history.payments[{13}] = {14, true};
+  const bridge::SuspicionTimes times{15, 16s, {{"a suspicion", 17s}}};
+  const Path path = copy_sample("bridge-data-2", [&](const Path& path) {
+    create_directories(path);
+    require_value(bridge::write_final_history(path, history));
+    require_value(bridge::write_stored_bytes(path / "timers", encode(times)));
+  });
+  EXPECT_EQ(encode(bridge::read_final_history(path, history.contract)), encode(history));
+  EXPECT_EQ(require_value(bridge::read_stored_value<bridge::SuspicionTimes>(path / "timers")), times);
 }
 
 TEST_F(FormatSamplesTest, FeederSourceStateOpens) {

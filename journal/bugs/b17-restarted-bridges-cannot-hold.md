@@ -8,7 +8,8 @@ A host that reboots into a validator that cannot start is in that state. The doc
 **Fix.** All that a hold needs from the validator is now one struct, `Membership`, which the bridge stores whenever it changes. [B18](b18-stopped-leaver-holds-forever.md) has the same cause.
 A list of peers in the configuration was rejected, because every change of the set would need an edit at every firm.
 
-**What remains.** The timer of a hold starts again at a restart. A bridge that returns in the last quarter of a dispute period is therefore too late, although it sees the checkpoint.
-Holding at once in that case was rejected: some checkpoint is always that close to its payment, so each restart of a large validator would delay all withdrawals by a dispute period.
+**The remainder.** The timers were in memory, so bridges that restarted every 8 s, or returned in the last quarter of the dispute period, let a forged checkpoint be paid. The timers are now in the file `timers`.
+A checkpoint that is a quarter of the period old by the contract's clock also holds within 5 s, unless it matches the stored withdrawals. Without that exception, each reboot of a large validator would delay all withdrawals by a dispute period.
 
-**Tests.** `bridge_theft.test.js`, "while the validators are stopped and their bridges have restarted", and `WatcherTest.ADamagedMembershipFileIsReplacedAndPeersOutlastARestart`.
+**Tests.** `bridge_theft.test.js`, "while the validators are stopped and their bridges have restarted", `WatcherTest.ADamagedMembershipFileIsReplacedAndPeersOutlastARestart`, `UnknownCheckpointTest.TheTimersOutlastTheProcess`,
+`PolicyTest.RestartsPostponeNoLock` and `PolicyTest.AProcessThatReturnsLateHoldsAnUnknownCheckpointWithinSeconds`.

@@ -42,6 +42,12 @@ contract TestToken is ERC20("Test USD", "TUSD") {
         return _transferResult;
     }
 
+    /// @dev USDT's rule.
+    function approve(address spender, uint256 amount) public override returns (bool) {
+        require(amount == 0 || allowance(msg.sender, spender) == 0);
+        return super.approve(spender, amount);
+    }
+
     function decimals() public pure override returns (uint8) {
         return 6;
     }

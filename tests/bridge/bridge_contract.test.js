@@ -418,6 +418,68 @@ test("the relay fee is the last part of a withdrawal, and a smaller withdrawal p
   assert.deepEqual(await readBalances(), toUnits(2n, 8n, 0n, 987n, 4n, 1_001n));
 });
 
+test("an outage of the EVM chain uses up neither a dispute period nor a hold", async () => {
+  const disputeBlocks = 6;
+  const bridge = await deployFundedBridge({ disputeBlocks });
+  const checkpoint = makeCheckpoint([makeWithdrawal(0, 10n * usd)]);
+  const assertRefusedUntilLastBlock = async (error) => {
+    await evm.advanceTime(10 * disputeSeconds);
+    for (let count = 2; count < disputeBlocks; ++count) {
+      await assert.rejects(bridge.pay(checkpoint), error);
+      await evm.advanceTime(1);
+    }
+  };
+  await bridge.submitCheckpoint(set, checkpoint);
+  await assertRefusedUntilLastBlock(/DisputePeriodOpen/);
+  await bridge.hold(set);
+  await assertRefusedUntilLastBlock(/BridgeHeld/);
+  await bridge.pay(checkpoint);
+  assert.equal(await bridge.getBalance(checkpoint.withdrawals[0].recipient), 10n * usd);
+});
+
+test("a successor starts locked, and pays only what its locked predecessor has not", async () => {
+  const predecessor = await deployFundedBridge({ hourlyLimit: 15n * usd });
+  const checkpoint = await submitPayableCheckpoint(
+    predecessor,
+    [0, 1].map((number) => makeWithdrawal(number, 10n * usd)),
+  );
+  await predecessor.pay(checkpoint);
+  const overrides = { predecessor: predecessor.contract.address };
+  await assert.rejects(TestBridge.deploy(evm, set, overrides));
+  const successor = await TestBridge.deploy(evm, set, { ...overrides, token: predecessor.token.address });
+  await predecessor.token.send("mint", successor.contract.address, 100n * usd);
+  await assert.rejects(successor.submitCheckpoint(set, checkpoint), /BridgeLocked/);
+  await successor.recover(set, 1, set);
+  await submitPayableCheckpoint(successor, checkpoint.withdrawals);
+  await assert.rejects(successor.pay(checkpoint), /PredecessorUnlocked/);
+  await predecessor.lock(set);
+  await successor.pay(checkpoint);
+  for (const { recipient } of checkpoint.withdrawals) assert.equal(await predecessor.getBalance(recipient), 10n * usd);
+});
+
+test("a withdrawal to the contract itself is settled", { todo: "B28: it stays payable for good" }, async () => {
+  const bridge = await deployFundedBridge();
+  const withdrawal = makeWithdrawal(0, 10n * usd, bridge.contract.address);
+  await bridge.pay(await submitPayableCheckpoint(bridge, [withdrawal]));
+  assert.equal(await bridge.contract.read("paidAmounts", computeLeaf(withdrawal)), withdrawal.amount);
+});
+
+test("a lock signature expires", { todo: "B41: it counts until the next recovery" }, async () => {
+  const bridge = await deployFundedBridge();
+  const signed = await bridge.sign(set, "lock", "0x", {});
+  await evm.advanceTime(100 * handoverSeconds);
+  await assert.rejects(bridge.contract.send("lock", ...signed));
+});
+
+test("a departed set cannot keep a lock", { todo: "B41: only the governing set can recover" }, async () => {
+  const bridge = await deployFundedBridge();
+  const nextSet = new ValidatorSet(stakes, "next");
+  await bridge.submitHandover(set, 2, nextSet);
+  await bridge.lock(set, { signerIndexes: [3] });
+  await evm.advanceTime(100 * handoverSeconds);
+  await bridge.recover(nextSet, 2, nextSet);
+});
+
 test("with 21 validators and 16 million earlier withdrawals, each of 100 costs under 100,000 gas", async (context) => {
   const largeSet = new ValidatorSet(Array(21).fill(1), "large");
   const bridge = await deployFundedBridge({}, largeSet);

@@ -3,13 +3,15 @@ import assert from "node:assert/strict";
 import { readFile, writeFile } from "node:fs/promises";
 import { test } from "node:test";
 
-import { compileContracts } from "../../contracts/compile.js";
+import { privateKeyToAccount } from "viem/accounts";
+
 import { connectTrader, readKeys } from "../../sdk/typescript/test/support.js";
 import { runTuvalo, waitUntil } from "../harness/devnet.js";
 import { fetchJson } from "../harness/observations.js";
 import { usd } from "./bridge_testing.js";
 import { BridgedDevnet, relayFee } from "./devnet_testing.js";
-import { Contract } from "./evm_client.js";
+import { waitForReceipt } from "./evm_client.js";
+import { installTestToken } from "./token_testing.js";
 
 const disputeSeconds = 600;
 const [recipient, secondRecipient] = ["ab", "cd"].map((byte) => `0x${byte.repeat(20)}`);
@@ -59,13 +61,22 @@ async function checkRelayedWithdrawal(bridged) {
   assert.deepEqual([status.state, status.recipient, status.paid_micro_usd], ["paid", recipient, 250e6]);
 }
 
-/** TestToken has the storage layout of the devnet's token, so its code can replace that token's. */
+async function checkLeftoverAllowance(bridged) {
+  const { client, evm } = bridged;
+  const token = await installTestToken(client, evm.token);
+  const account = privateKeyToAccount(`0x${(await readFile(evm.wallet_key_file, "utf8")).match(/[0-9a-f]{64}/)[0]}`);
+  await waitForReceipt(
+    client,
+    await client.writeContract({ ...token, account, functionName: "approve", args: [evm.contract, usd] }),
+  );
+  const trader = await bridged.readTrader(0);
+  await runTuvalo("contract", "deposit", 5, "--account", trader.account, ...bridged.walletOptions);
+  await bridged.waitForBalance(0, trader.balance + 5n * usd);
+}
+
 async function checkRefusedTransfer(bridged) {
   const { client, evm } = bridged;
-  const { abi, bytecode } = compileContracts(["tests/bridge/TestContracts.sol"]).TestToken;
-  await client.setCode({ address: evm.token, bytecode: (await client.call({ data: bytecode })).data });
-  const token = new Contract(client, abi, evm.token);
-  await token.send("setTransferResult", true);
+  const token = await installTestToken(client, evm.token);
   await token.send("setBlocked", recipient, true);
   const previousBalance = await bridged.getTokenBalance(recipient);
 
@@ -131,6 +142,7 @@ test("a bridged devnet", async (context) => {
     await bridged.waitForBalance(1, balance + 30n * usd);
   });
   await context.test("refuses to deploy a contract that reuses deposit ids", () => checkDeploymentOptions(bridged));
+  await context.test("resets a leftover allowance before a deposit", () => checkLeftoverAllowance(bridged));
   await context.test("retries a transfer once the token accepts it", () => checkRefusedTransfer(bridged));
   await context.test("lets a trader redeem a withdrawal that nobody relays", () => checkRedemptionByTrader(bridged));
   await context.test("pays a withdrawal above the limit in parts", () => checkRedemptionAboveLimit(bridged));

@@ -1,6 +1,16 @@
 // A deployed bridge, with the validators and the withdrawal tree of a chain. It follows docs/bridge.md.
 import { schnorr } from "@noble/curves/secp256k1.js";
-import { concat, encodeAbiParameters, hexToBytes, pad, parseAbiParameters, sha256, slice, toHex } from "viem";
+import {
+  concat,
+  encodeAbiParameters,
+  hexToBytes,
+  pad,
+  parseAbiParameters,
+  sha256,
+  slice,
+  toHex,
+  zeroAddress,
+} from "viem";
 
 import { computeTaggedHash } from "../../sdk/typescript/dist/crypto/hash.js";
 
@@ -80,6 +90,8 @@ export class TestBridge {
       hourlyLimit: 1_000n * usd,
       dailyLimit: 5_000n * usd,
       relayFee: 0n,
+      disputeBlocks: 1,
+      predecessor: zeroAddress,
       ...overrides,
     };
     const contract = await evm.deploy("TuvaloBridge", configuration, 1, set.members);

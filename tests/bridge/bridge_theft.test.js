@@ -1,53 +1,18 @@
 // A thief holds a quorum of consensus keys. The bridges lock the contract, and the operators' keys cancel the theft.
 import assert from "node:assert/strict";
-import { readFile } from "node:fs/promises";
-import { join } from "node:path";
 import { test } from "node:test";
-
-import { hexToBytes } from "viem";
 
 import { runTuvalo, waitUntil } from "../harness/devnet.js";
 import { callOperator, fetchJson } from "../harness/observations.js";
-import { makeCheckpoint, makeWithdrawal, TestBridge, usd, ValidatorSet } from "./bridge_testing.js";
+import { makeCheckpoint, makeWithdrawal, usd, ValidatorSet } from "./bridge_testing.js";
 import { BridgedDevnet, relayFee } from "./devnet_testing.js";
+import { makeThiefClient, stealKeys, thiefOptions } from "./theft_testing.js";
 
 const disputeSeconds = 20;
 const recipient = `0x${"ab".repeat(20)}`;
-const thiefOptions = { signerIndexes: [0, 1, 2] };
-
-/** Resolves to the contract's first set, with the consensus keys from the validators' files. */
-async function stealKeys(bridged) {
-  const { address, abi } = bridged.contract;
-  const [{ args }] = await bridged.client.getContractEvents({
-    address,
-    abi,
-    eventName: "HandoverSubmitted",
-    fromBlock: 0n,
-  });
-  const readSecret = async ({ index }) => {
-    const text = await readFile(join(bridged.getKeyDirectory(index), "consensus.key"), "utf8");
-    return hexToBytes(`0x${text.trim().slice(-72, -8)}`);
-  };
-  const secrets = { consensus: await Promise.all(bridged.validators.map(readSecret)) };
-  return Object.assign(new ValidatorSet([], "stolen"), { members: args.set, secrets });
-}
-
-function makeThiefClient(bridged) {
-  const evm = { chainId: BigInt(bridged.client.chain.id) };
-  const configuration = { tuvaloChainId: `0x${bridged.chain_id}` };
-  return Object.assign(new TestBridge(), { evm, configuration, contract: bridged.contract, token: bridged.token });
-}
 
 const waitForLock = (bridged, cause) =>
   bridged.waitForBridges("it has locked", (status) => status.is_locked && cause.test(status.alarm));
-
-async function recover(bridged, name, signerIndexes = [1, 2, 3]) {
-  const limits = ["--hourly-limit", 5_000, "--daily-limit", 50_000];
-  const submit = await bridged.signProposal(name, signerIndexes, "propose-recovery", ...limits);
-  await submit();
-  await bridged.waitForBridges("it is unlocked", (status) => !status.is_locked && status.alarm === null);
-  return submit;
-}
 
 async function checkForgedCheckpoint(bridged, thief, stolenSet) {
   const forged = makeCheckpoint([0, 1, 2].map((number) => makeWithdrawal(number, 1_000n * usd)));
@@ -59,8 +24,8 @@ async function checkForgedCheckpoint(bridged, thief, stolenSet) {
   await bridged.advanceTime(disputeSeconds);
   await assert.rejects(thief.pay(forged), /BridgeLocked/);
 
-  await assert.rejects(recover(bridged, "too-few", [0, 1]), /has signatures of 2000000000 micro-USD of stake/);
-  const submitAgain = await recover(bridged, "first-recovery");
+  await assert.rejects(bridged.recover("too-few", [0, 1]), /has signatures of 2000000000 micro-USD of stake/);
+  const submitAgain = await bridged.recover("first-recovery");
   await assert.rejects(submitAgain(), /the generation is 0, expected 1/);
   await assert.rejects(thief.pay(forged), /UnknownCheckpoint/);
   await assert.rejects(thief.submitCheckpoint(stolenSet, forged, oldGeneration), /InvalidSignature/);
@@ -100,7 +65,7 @@ async function checkStoppedValidators(bridged, thief, stolenSet, { restartsBridg
     assert.equal(await bridged.contract.read("isLocked"), false);
   });
   await waitForLock(bridged, /never made checkpoint/);
-  await recover(bridged, `recovery-after-a-halt-${restartsBridges}`);
+  await bridged.recover(`recovery-after-a-halt-${restartsBridges}`);
   assert.equal(await bridged.getTokenBalance(forged.withdrawals[0].recipient), 0n);
 }
 
@@ -121,7 +86,7 @@ async function checkAbsentValidators(bridged) {
 async function checkForgedHandover(bridged, thief, stolenSet) {
   await thief.submitHandover(stolenSet, 1_000, new ValidatorSet([1], "thief"), thiefOptions);
   await waitForLock(bridged, /handover to epoch 1000/);
-  await recover(bridged, "second-recovery");
+  await bridged.recover("second-recovery");
   await bridged.waitForBridges("the chain's set signs", (status) => status.signing_epoch === status.chain_set_epoch);
 }
 
@@ -138,7 +103,7 @@ async function checkCostlyForgedSet(bridged, thief, stolenSet) {
   const filter = { address: contract.address, abi: contract.abi, eventName: "Locked", fromBlock: 0n };
   const { transactionHash: hash } = (await client.getContractEvents(filter)).at(-1);
   const { gasUsed } = await client.getTransactionReceipt({ hash });
-  await recover(bridged, "recovery-from-a-costly-set");
+  await bridged.recover("recovery-from-a-costly-set");
   assert.ok(gasUsed < 200_000n, `the lock used ${gasUsed} gas`);
 }
 
@@ -171,7 +136,8 @@ async function checkReplacedFinalDeposit(bridged) {
     for (const { pid } of bridged.bridges) process.kill(pid, "SIGCONT");
   }
   await waitForLock(bridged, /with other contents/);
-  await recover(bridged, "fourth-recovery");
+  await bridged.recover("fourth-recovery");
+  await bridged.waitForBalance(1, traders[1].balance + 100n * usd);
 }
 
 async function checkOperatorLock(bridged) {
@@ -183,7 +149,7 @@ async function checkOperatorLock(bridged) {
     runTuvalo("contract", "deposit", 5, "--account", account, ...bridged.walletOptions),
     /is locked/,
   );
-  await recover(bridged, "third-recovery");
+  await bridged.recover("third-recovery");
 }
 
 test("stolen consensus keys take nothing", async (context) => {

@@ -2,6 +2,7 @@
 import assert from "node:assert/strict";
 import { readFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import { createTestClient, http, publicActions, walletActions } from "viem";
 import { foundry } from "viem/chains";
@@ -11,6 +12,7 @@ import { fetchJson, runAsTrader } from "../harness/observations.js";
 import { Contract } from "./evm_client.js";
 
 export const relayFee = 1_000_000n;
+const disputeBlockCount = 8; // the most that a devnet's contract counts
 const contractsDirectory = join(sourceDirectory, "build/contracts");
 const walletAddress = `0x${"77".repeat(20)}`;
 
@@ -73,13 +75,22 @@ export class BridgedDevnet {
   }
 
   /** Restarts bridge `index` with its configuration's `key` set to the TOML `value`. */
-  async configureBridge(index, key, value) {
-    const { config_file: path } = this.bridges[index];
-    const text = await readFile(path, "utf8");
-    const pattern = new RegExp(`^${key} = .*$`, "m");
-    assert.match(text, pattern);
-    await writeFile(path, text.replace(pattern, `${key} = ${value}`));
-    await this.restartBridges([this.bridges[index]]);
+  configureBridge(index, key, value) {
+    return this.configureBridges({ [key]: value }, [this.bridges[index]]);
+  }
+
+  /** Restarts `bridges` with each key of `settings` set to its TOML value. */
+  async configureBridges(settings, bridges = this.bridges) {
+    for (const { config_file: path } of bridges) {
+      let text = await readFile(path, "utf8");
+      for (const [key, value] of Object.entries(settings)) {
+        const pattern = new RegExp(`^${key} = .*$`, "m");
+        assert.match(text, pattern);
+        text = text.replace(pattern, `${key} = ${value}`);
+      }
+      await writeFile(path, text);
+    }
+    await this.restartBridges(bridges);
   }
 
   get walletOptions() {
@@ -119,9 +130,20 @@ export class BridgedDevnet {
     return waitUntil(`withdrawal ${id} is ${state}`, async () => (await fetchJson(url))?.state === state);
   }
 
+  /** It also mines the blocks of one dispute period. */
   async advanceTime(seconds) {
     await this.client.increaseTime({ seconds });
-    await this.client.mine({ blocks: 1 });
+    await this.client.mine({ blocks: disputeBlockCount, interval: 0 });
+  }
+
+  /** Runs the EVM chain's clock ahead, a dispute period at a time, until `isMet` resolves to true. */
+  advanceTimeUntil(description, isMet) {
+    return waitUntil(description, async () => {
+      if (await isMet()) return true;
+      await this.advanceTime(await this.contract.read("disputeSeconds"));
+      await sleep(1_000);
+      return false;
+    });
   }
 
   getTokenBalance(address = this.evm.contract) {
@@ -130,6 +152,14 @@ export class BridgedDevnet {
 
   getKeyDirectory(index) {
     return join(this.devnet.directory, `validator-${index}/keys`);
+  }
+
+  async recover(name, signerIndexes = [1, 2, 3]) {
+    const limits = ["--hourly-limit", 5_000, "--daily-limit", 50_000];
+    const submit = await this.signProposal(name, signerIndexes, "propose-recovery", ...limits);
+    await submit();
+    await this.waitForBridges("it is unlocked", (status) => !status.is_locked && status.alarm === null);
+    return submit;
   }
 
   /** Writes a proposal, and has the operators `signerIndexes` sign it. Resolves to a function that submits it. */

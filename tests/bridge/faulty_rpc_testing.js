@@ -1,7 +1,5 @@
 // A proxy of an EVM node that behaves like a poor provider.
-import { once } from "node:events";
-import { createServer } from "node:http";
-import { json } from "node:stream/consumers";
+import { callNode, startRpcServer } from "./provider_testing.js";
 
 const maxLogBlockCount = 4;
 
@@ -19,22 +17,11 @@ export async function startFaultyRpc(context, nodeUrl) {
     if (isLogRequest && filter.toBlock - filter.fromBlock >= maxLogBlockCount)
       return { error: { code: -32602, message: "the block range is too large" } };
     if (call.method === "eth_getBlockByNumber" && filter === "latest" && requestCount % 7 === 0) call.params[0] = "0x1";
-    const headers = { "Content-Type": "application/json" };
-    const reply = await (await fetch(nodeUrl, { method: "POST", headers, body: JSON.stringify(call) })).json();
+    const reply = await callNode(nodeUrl, call.method, ...call.params);
     if (!isLogRequest || !proxy.isOmittingLogs || !reply.result) return reply;
     proxy.omittedLogCount += reply.result.length;
     return { ...reply, result: [] };
   }
-  const server = createServer((request, response) => {
-    json(request)
-      .then(answer)
-      .then(
-        (reply) => response.end(JSON.stringify(reply)),
-        () => response.writeHead(502).end(),
-      );
-  }).listen(0, "127.0.0.1");
-  await once(server, "listening");
-  context.after(() => server.close().closeAllConnections());
-  proxy.url = `http://127.0.0.1:${server.address().port}`;
+  proxy.url = await startRpcServer(context, answer);
   return proxy;
 }

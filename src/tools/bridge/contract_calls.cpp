@@ -103,6 +103,10 @@ Bytes encode_payment_call(const Hash& root, std::span<const ProvenWithdrawal> wi
                                          encode_array(entries)});
 }
 
+protocol::WithdrawalAuthorization make_move_leaf(const Address& successor, uint64_t amount_micro_usd) {
+  return {{}, protocol::Money(static_cast<int64_t>(amount_micro_usd)), protocol::make_external_address(successor)};
+}
+
 Bytes encode_activation_call(Epoch epoch) { return encode_call("activateSet(uint32)", {encode_uint(epoch.value)}); }
 
 Bytes encode_deposit_call(const protocol::Deposit& deposit) {
@@ -125,7 +129,8 @@ Bytes encode_constructor_arguments(const protocol::ChainId& chain_id, const Cont
       {encode_address(settings.token), encode_fixed_bytes(chain_id), encode_uint(settings.first_deposit_id),
        encode_uint(settings.dispute_s), encode_uint(settings.handover_s), encode_uint(settings.lock_stake_bps),
        encode_uint(settings.limits.hourly_micro_usd), encode_uint(settings.limits.daily_micro_usd),
-       encode_uint(settings.relay_fee_micro_usd)});
+       encode_uint(settings.relay_fee_micro_usd), encode_uint(settings.dispute_blocks),
+       encode_address(settings.predecessor)});
   return encode_tuple({configuration, encode_uint(epoch.value), encode_set(set)}).bytes;
 }
 

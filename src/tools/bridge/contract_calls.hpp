@@ -58,6 +58,8 @@ struct ProvenWithdrawal {
 };
 // The paths must have one leaf count, and lead to `root`.
 Bytes encode_payment_call(const Hash& root, std::span<const ProvenWithdrawal> withdrawals);
+// The only leaf of the checkpoint by which a contract pays its balance to `successor`. No withdrawal has its id.
+protocol::WithdrawalAuthorization make_move_leaf(const evm::Address& successor, uint64_t amount_micro_usd);
 Bytes encode_activation_call(Epoch epoch);
 Bytes encode_deposit_call(const protocol::Deposit& deposit);
 // Whether `data` submits a checkpoint or pays withdrawals, so that it costs its sender only gas.
@@ -72,7 +74,12 @@ struct ContractSettings {
   uint16_t lock_stake_bps = 1'000;
   Limits limits;
   uint64_t relay_fee_micro_usd = 0;
+  uint32_t dispute_blocks = 0;
+  evm::Address predecessor{};
 };
+// Three quarters of the period in blocks of 12 s: more than a hold has used when it is renewed.
+constexpr uint32_t get_default_dispute_blocks(uint32_t dispute_s) { return dispute_s / 16 + 1; }
+
 Bytes encode_constructor_arguments(const protocol::ChainId& chain_id, const ContractSettings& settings, Epoch epoch,
                                    const BridgeSet& set);
 

@@ -3,6 +3,10 @@
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
+#include <thread>
+
+#include "bridge/stored_file.hpp"
+
 namespace tuvalo::bridge {
 
 using namespace evm;
@@ -10,8 +14,9 @@ using namespace evm;
 namespace {
 
 constexpr size_t max_poll_page_count = 32;
-// One mismatch may be a reorganization between two requests. This many in a row mean that final logs were omitted.
-constexpr size_t max_mismatch_count = 5;
+constexpr size_t max_read_error_count = 10;
+constexpr Duration read_retry_interval = 200ms;
+constexpr const char* history_file_name = "history";
 
 // `offset_index` is the index of the word that holds the array's offset.
 Result<BridgeSet> read_set(const AbiReader& data, uint64_t offset_index) {
@@ -49,6 +54,14 @@ std::array<uint64_t, 8> list_counters(const ContractHistory& history) {
 
 }  // namespace
 
+void Payments::encode_to(Encoder& encoder) const { encoder.write(std::map<Hash, Payment>(begin(), end())); }
+
+void Payments::decode_from(Decoder& decoder) {
+  const auto sorted = decoder.read<std::map<Hash, Payment>>();
+  clear();
+  insert(sorted.begin(), sorted.end());
+}
+
 Result<> ContractHistory::apply_log(const Log& log) {
   const auto is_event = [&](std::string_view signature) {
     return !log.topics.empty() && log.topics[0] == hash_signature(signature);
@@ -65,8 +78,8 @@ Result<> ContractHistory::apply_log(const Log& log) {
   } else if (is_event("TransferFailed(bytes32)")) {
     payments[topic].has_failed_transfer = true;
   } else if (is_event("CheckpointSubmitted(uint64,bytes32,uint64)")) {
-    checkpoints.push_back(
-        {TUVALO_TRY(data.read_uint(0)), TUVALO_TRY(data.read_word(1)), TUVALO_TRY(data.read_uint(2))});
+    checkpoints.push_back({TUVALO_TRY(data.read_uint(0)), TUVALO_TRY(data.read_word(1)), TUVALO_TRY(data.read_uint(2)),
+                           log.block.number});
     ++checkpoint_count;
   } else if (is_event("HandoverSubmitted(uint32,(bytes32,bytes32,uint64)[],uint64)")) {
     sets[Epoch(topic_number)] = {TUVALO_TRY(read_set(data, 0)), TUVALO_TRY(data.read_uint(1))};
@@ -76,16 +89,29 @@ Result<> ContractHistory::apply_log(const Log& log) {
     is_locked = true;
   } else if (is_event("Held(uint64)")) {
     hold_end_time_s = TUVALO_TRY(data.read_uint(0));
+    hold_block = log.block.number;
     ++hold_count;
   } else if (is_event("Recovered(uint64,uint32,(bytes32,bytes32,uint64)[])")) {
     generation = TUVALO_TRY(data.read_uint(0));
     sets = {{Epoch(TUVALO_TRY(data.read_uint(1))), InstalledSet{TUVALO_TRY(read_set(data, 2))}}};
     is_locked = false;
-    hold_end_time_s = 0;
+    hold_end_time_s = hold_block = 0;
     checkpoints.clear();
     earlier_generations_deposit_count = deposits.size();
   }
   return {};
+}
+
+void ContractHistory::inherit_payments(const ContractHistory& predecessor, const Address& contract) {
+  uint64_t total_paid = predecessor.total_paid_micro_usd + predecessor.inherited_paid_micro_usd.value_or(0);
+  for (const auto& [leaf, payment] : predecessor.payments) {
+    if (leaf == protocol::compute_hash(make_move_leaf(contract, payment.paid_micro_usd))) {
+      total_paid -= payment.paid_micro_usd;
+    } else {
+      payments[leaf].paid_micro_usd += payment.paid_micro_usd;
+    }
+  }
+  inherited_paid_micro_usd = total_paid;
 }
 
 Payment ContractHistory::get_payment(const Hash& leaf) const {
@@ -93,90 +119,150 @@ Payment ContractHistory::get_payment(const Hash& leaf) const {
   return payment != payments.end() ? payment->second : Payment();
 }
 
-// Providers limit a request's blocks or logs, each with its own error. So any failure halves the page.
-Result<bool> ContractReader::apply_logs(ContractHistory& history, uint64_t last_block, size_t max_page_count) {
-  for (size_t page_count = 0; history.next_block <= last_block; ++page_count) {
-    if (page_count == max_page_count) return false;
-    const uint64_t block_count = std::min(page_blocks_, last_block - history.next_block + 1);
-    const auto logs = rpc_.fetch_logs(contract_, history.next_block, history.next_block + block_count - 1);
+FinalHistory read_final_history(const launch::Path& data_directory, const Address& contract) {
+  Result<FinalHistory> stored = read_stored_value<FinalHistory>(data_directory / history_file_name);
+  if (!stored) spdlog::warn("reading all of the contract's logs: {}", stored.error().message);
+  return stored && stored->contract == contract ? std::move(*stored) : FinalHistory{.contract = contract};
+}
+
+Result<> write_final_history(const launch::Path& data_directory, const FinalHistory& history) {
+  return write_stored_bytes(data_directory / history_file_name, encode(history));
+}
+
+ContractReader::ContractReader(RpcClient& rpc, uint64_t first_block, FinalHistory stored)
+    : rpc_(rpc), first_block_(first_block), final_(std::move(stored)), chain_(rpc, final_.block) {
+  if (!final_.block) final_.history.next_block = first_block;
+  next_block_ = final_.history.next_block;
+}
+
+void ContractReader::rewind_logs(uint64_t block) {
+  next_block_ = std::max(std::min(next_block_, block), final_.history.next_block);
+  std::erase_if(logs_, [&](const Log& log) { return log.block.number >= next_block_; });
+}
+
+Result<> ContractReader::discard_replaced_blocks() {
+  if (final_.block && !TUVALO_TRY(chain_.contains_block(*final_.block))) {
+    spdlog::error("the EVM chain has replaced the final block {}; reading all logs again", final_.block->number);
+    const ContractHistory replaced = std::exchange(final_.history, {.next_block = first_block_});
+    const auto deposits = std::span(replaced.deposits).subspan(replaced.earlier_generations_deposit_count);
+    final_.removed_deposits.insert(final_.removed_deposits.end(), deposits.begin(), deposits.end());
+    final_.removal_generation = replaced.generation;
+    final_.block.reset();
+    rewind_logs(0);
+    ++scan_number_;
+  }
+  if (checked_head_ && !TUVALO_TRY(chain_.contains_block(*checked_head_)))
+    rewind_logs(TUVALO_TRY(chain_.contains_block(checked_final_block_)) ? checked_final_block_.number + 1 : 0);
+  checked_head_ = chain_.get_head().get_id();
+  checked_final_block_ = chain_.get_final_block();
+  return {};
+}
+
+// Providers limit a request's blocks or logs, each with its own error. So any failure but a rate limit halves the page.
+Result<bool> ContractReader::fetch_logs() {
+  const uint64_t last_block = chain_.get_head().number;
+  for (size_t page_count = 0; next_block_ <= last_block; ++page_count) {
+    if (page_count == max_poll_page_count) return false;
+    const uint64_t block_count = std::min(page_blocks_, last_block - next_block_ + 1);
+    auto logs = chain_.fetch_logs(final_.contract, next_block_, next_block_ + block_count - 1);
     if (!logs) {
-      page_blocks_ = std::max<uint64_t>(block_count / 2, 1);
-      if (block_count == 1) return tl::unexpected(logs.error());
+      if (block_count == 1 || rpc_.is_rate_limited()) return tl::unexpected(logs.error());
+      page_blocks_ = block_count / 2;
       continue;
     }
-    for (const Log& log : *logs) TUVALO_TRY(history.apply_log(log));
-    history.next_block += block_count;
+    std::ranges::move(*logs, std::back_inserter(logs_));
+    next_block_ += block_count;
     page_blocks_ = std::min(page_blocks_ + page_blocks_ / 8 + 1, max_page_blocks);
   }
   return true;
 }
 
-Result<ContractSummary> ContractReader::fetch_summary(uint64_t block) {
-  const Bytes bytes = TUVALO_TRY(rpc_.call_contract(contract_, encode_call("getSummary()"), format_quantity(block)));
-  if (bytes.empty()) return make_error("EVM block {} has no contract at {}", block, format_data(contract_));
-  const AbiReader data(bytes);
-  ContractSummary summary{.identity = {.chain_id = TUVALO_TRY(data.read_word(0)), .address = contract_}};
+Result<bool> ContractReader::read_predecessor(const Address& predecessor) {
+  if (predecessor == Address{} || final_.history.inherited_paid_micro_usd) return true;
+  if (!predecessor_reader_)
+    predecessor_reader_ = std::make_unique<ContractReader>(rpc_, first_block_, FinalHistory{.contract = predecessor});
+  const ContractStatePtr state = TUVALO_TRY(predecessor_reader_->poll_state());
+  if (!state) return false;
+  if (!state->history.is_locked) return make_error("the earlier contract {} is not locked", format_data(predecessor));
+  final_.history.inherit_payments(state->history, final_.contract);
+  predecessor_reader_.reset();
+  return true;
+}
+
+Result<ContractSummary> decode_summary(const Address& contract, ByteView reply) {
+  if (reply.empty()) return make_error("the EVM chain has no contract at {}", format_data(contract));
+  const AbiReader data(reply);
+  ContractSummary summary{.identity = {.chain_id = TUVALO_TRY(data.read_word(0)), .address = contract}};
   uint64_t index = 1;
   for (uint64_t* field :
        {&summary.identity.evm_chain_id, &summary.dispute_s, &summary.lock_stake_bps, &summary.relay_fee_micro_usd,
         &summary.hourly_limit_micro_usd, &summary.available_micro_usd, &summary.balance_micro_usd})
     *field = TUVALO_TRY(data.read_uint(index++));
   for (uint64_t& counter : summary.counters) counter = TUVALO_TRY(data.read_uint(index++));
+  summary.dispute_blocks = data.read_uint(index).value_or(0);
+  summary.predecessor = protocol::get_evm_address(data.read_word(index + 1).value_or(Word{}));
   return summary;
 }
 
-void ContractReader::restart_scan() {
-  final_history_ = {.next_block = first_block_};
-  final_block_.reset();
-  mismatch_count_ = 0;
-  ++scan_number_;
-}
-
-// The counters cannot reveal a reorganization that replaces final deposits with as many others.
-Result<> ContractReader::advance_final_block(const BlockHeader& final_block) {
-  if (final_block_ && final_block_->hash != final_block.hash &&
-      final_block_->hash != TUVALO_TRY(rpc_.fetch_block(format_quantity(final_block_->number))).hash) {
-    spdlog::error("the EVM node has replaced the final block {}; reading all logs again", final_block_->number);
-    restart_scan();
-  }
-  if (!final_block_ || final_block_->number < final_block.number) final_block_ = final_block;
+Result<> ContractReader::advance_final_history(const ContractHistory& history) {
+  const BlockId& final_block = chain_.get_final_block();
+  const auto end = std::ranges::find_if(logs_, [&](const Log& log) { return log.block.number > final_block.number; });
+  for (const Log& log : std::ranges::subrange(logs_.begin(), end)) TUVALO_TRY(final_.history.apply_log(log));
+  logs_.erase(logs_.begin(), end);
+  final_.history.next_block = std::max(final_.history.next_block, final_block.number + 1);
+  final_.block = final_block;
+  std::erase_if(final_.removed_deposits, [&](const protocol::Deposit& deposit) {
+    return history.generation > final_.removal_generation || std::ranges::binary_search(history.deposits, deposit);
+  });
   return {};
 }
 
+// On a chain that grows faster than its headers can be fetched, a new head at each failure would never be reached.
 Result<ContractStatePtr> ContractReader::poll_state() {
-  const BlockHeader final_block = TUVALO_TRY(rpc_.fetch_block("finalized"));
-  const uint64_t final_number = final_block.number;
-  const BlockHeader head = TUVALO_TRY(rpc_.fetch_block("latest"));
-  if (head.number < final_number || head.number + 1 < final_history_.next_block)
-    return make_error("the EVM node lags: its latest block {} precedes a final one", head.number);
-  const bool has_new_final_block = final_history_.next_block <= final_number;
-  if (state_ && state_->head.hash == head.hash && !has_new_final_block) return state_;
+  if (!std::exchange(keeps_view_, false)) TUVALO_TRY(chain_.advance());
+  const size_t header_count = chain_.get_cached_header_count();
+  Result<ContractStatePtr> state = read_view();
+  keeps_view_ = !state && chain_.get_cached_header_count() > header_count;
+  return state;
+}
 
-  state_.reset();
-  TUVALO_TRY(advance_final_block(final_block));
-  if (!TUVALO_TRY(apply_logs(final_history_, final_number, max_poll_page_count))) return nullptr;
-  ContractState state{.head = head,
-                      .summary = TUVALO_TRY(fetch_summary(head.number)),
-                      .history = final_history_,
-                      .final_deposit_count = final_history_.deposits.size(),
-                      .scan_number = scan_number_};
-  if (!final_history_.sets.empty()) state.final_governing_set = *final_history_.sets.begin();
-  TUVALO_TRY(apply_logs(state.history, head.number, SIZE_MAX));
+Result<ContractStatePtr> ContractReader::read_view() {
+  const BlockHeader& head = chain_.get_head();
+  if (state_ && state_->head.hash == head.hash && final_.block == chain_.get_final_block()) return state_;
+  TUVALO_TRY(discard_replaced_blocks());
+  if (!TUVALO_TRY(fetch_logs())) return nullptr;
+
+  const Bytes reply = TUVALO_TRY(chain_.call_contract(final_.contract, encode_call("getSummary()")));
+  const ContractSummary summary = TUVALO_TRY(decode_summary(final_.contract, reply));
+  if (!TUVALO_TRY(read_predecessor(summary.predecessor))) return nullptr;
+  ContractState state{.head = head, .summary = summary, .history = final_.history};
+  for (const Log& log : logs_) TUVALO_TRY(state.history.apply_log(log));
+  state.history.next_block = next_block_;
   if (list_counters(state.history) != state.summary.counters) {
-    if (++mismatch_count_ >= max_mismatch_count) restart_scan();
+    // A backend that lags omits the newest logs, so a long scan is not repeated at once.
+    rewind_logs(next_block_ - std::min(next_block_, rewind_block_count_));
+    rewind_block_count_ = std::min(4 * rewind_block_count_, head.number + 1);
     return make_error(
         "the logs from EVM block {} give the counters {}, but the contract has {}: the node omitted logs, or "
         "first_block is too high",
         first_block_, list_counters(state.history), state.summary.counters);
   }
-  mismatch_count_ = 0;
+  rewind_block_count_ = min_rewind_block_count;
+  TUVALO_TRY(advance_final_history(state.history));
+  state.final_deposit_count = final_.history.deposits.size();
+  if (!final_.history.sets.empty()) state.final_governing_set = *final_.history.sets.begin();
+  state.scan_number = scan_number_;
+  state.removed_deposits = final_.removed_deposits;
   return state_ = std::make_shared<const ContractState>(std::move(state));
 }
 
 Result<ContractStatePtr> ContractReader::read_state() {
-  ContractStatePtr state;
-  while (!state) state = TUVALO_TRY(poll_state());
-  return state;
+  for (size_t error_count = 0;;) {
+    Result<ContractStatePtr> state = poll_state();
+    error_count = state ? 0 : error_count + 1;
+    if (state.value_or(nullptr) || error_count == max_read_error_count) return state;
+    if (!state) std::this_thread::sleep_for(read_retry_interval);
+  }
 }
 
 }  // namespace tuvalo::bridge

@@ -61,7 +61,7 @@ std::pair<std::string_view, Bytes> find_next_step(const SharedState& shared, uin
   if (observations.get_unpaid_amount(index) == 0) return {"paid", {}};
   if (contract.history.is_locked) return {"locked", {}};
   if (!checkpoint) return {"waiting_for_checkpoint", shared.checkpoint_call};
-  if (contract.head.time_s < checkpoint->payout_time_s || contract.is_held()) return {"in_dispute", {}};
+  if (contract.is_in_dispute(*checkpoint) || contract.is_held()) return {"in_dispute", {}};
   const ProvenWithdrawal proven = observations.log.prove_withdrawal(index, checkpoint->withdrawal_count);
   return {"payable", encode_payment_call(checkpoint->root, {&proven, 1})};
 }
@@ -71,11 +71,18 @@ HttpResult describe_withdrawal(const SharedState& shared, std::string_view id_te
   const auto id = parse_fixed_hex<sizeof(protocol::WithdrawalId)>(id_text);
   if (!id) return make_http_error(400, "the withdrawal's id is invalid: " + id.error().message);
   const uint64_t index = observations.log.find_index(*id).value_or(UINT64_MAX);
-  if (index >= observations.withdrawal_count)
+  const bool lacks_checkpoint = std::ranges::any_of(
+      observations.contract->history.checkpoints,
+      [&](const Checkpoint& entry) { return entry.withdrawal_count > observations.withdrawal_count; });
+  const auto behind_error = make_http_error(503, "this process's validator is behind the chain; ask another bridge");
+  if (index >= observations.withdrawal_count) {
+    if (lacks_checkpoint || !observations.is_validator_live) return behind_error;
     return make_http_error(404, "no withdrawal with this id is published yet");
+  }
   const protocol::WithdrawalAuthorization& authorization = observations.log.get_authorizations()[index];
   const std::optional<Checkpoint> checkpoint = observations.find_checkpoint(index);
   const auto [state, call_data] = find_next_step(shared, index, checkpoint);
+  if (state == "waiting_for_checkpoint" && lacks_checkpoint) return behind_error;
   const uint64_t hold_end_time_s = observations.contract->history.hold_end_time_s;
   const Payment payment = observations.contract->history.get_payment(observations.log.get_leaf(index));
   return make_json_response(

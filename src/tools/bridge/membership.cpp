@@ -7,9 +7,14 @@ constexpr const char* file_name = "membership";
 
 }  // namespace
 
+bool has_membership_file(const launch::Path& data_directory) {
+  std::error_code error;
+  return std::filesystem::exists(data_directory / file_name, error) || error;
+}
+
 Result<Membership> read_membership(const launch::Path& data_directory) {
   const launch::Path path = data_directory / file_name;
-  if (std::error_code error; !std::filesystem::exists(path, error) && !error) return Membership();
+  if (!has_membership_file(data_directory)) return Membership();
   const std::string text = TUVALO_TRY(launch::read_text_file(path));
   Result<Membership> membership =
       parse_hex(text).and_then([](const Bytes& bytes) { return decode<Membership>(bytes); });

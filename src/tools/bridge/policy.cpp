@@ -3,14 +3,12 @@
 namespace tuvalo::bridge {
 namespace {
 
-constexpr size_t max_batch_count = 100;
-
-// Of those whose dispute period ends by `max_payout_time_s`.
-std::optional<Checkpoint> find_largest_checkpoint(const Observations& observations, uint64_t max_payout_time_s) {
+std::optional<Checkpoint> find_largest_checkpoint(const Observations& observations, bool must_be_payable) {
   std::vector<Checkpoint> checkpoints = observations.contract->history.checkpoints;
   std::ranges::sort(checkpoints, std::greater(), &Checkpoint::withdrawal_count);
   const auto found = std::ranges::find_if(checkpoints, [&](const Checkpoint& checkpoint) {
-    return checkpoint.payout_time_s <= max_payout_time_s && observations.is_genuine(checkpoint);
+    return !(must_be_payable && observations.contract->is_in_dispute(checkpoint)) &&
+           observations.is_genuine(checkpoint);
   });
   return found != checkpoints.end() ? std::optional(*found) : std::nullopt;
 }
@@ -20,6 +18,13 @@ bool is_rewarded(const Observations& observations, uint64_t index) {
   const ContractState& contract = *observations.contract;
   const auto amount = static_cast<uint64_t>(observations.log.get_authorizations()[index].amount.value);
   return amount > contract.summary.relay_fee_micro_usd && observations.get_unpaid_amount(index) > 0;
+}
+
+bool has_rewarded_leaf(const Observations& observations, uint64_t first_index) {
+  for (uint64_t index = first_index; index < observations.withdrawal_count; ++index) {
+    if (is_rewarded(observations, index)) return true;
+  }
+  return false;
 }
 
 // Newest first. An older handover helps if too few of the signing set are left to sign the newest.
@@ -49,13 +54,14 @@ RelayTask make_payment_task(const Observations& observations, const Checkpoint& 
   return {.name = fmt::format("the {}payments from leaf {}, with {} micro-USD unpaid", is_retry ? "retried " : "",
                               indexes.front(), observations.get_unpaid_amount(indexes.front())),
           .call_data = encode_payment_call(checkpoint.root, batch),
-          .is_retry = is_retry};
+          .is_retry = is_retry,
+          .payment_count = indexes.size()};
 }
 
 // The refused transfers have batches of their own, so that those which fail forever delay no other.
-void add_payment_tasks(const Observations& observations, std::vector<RelayTask>& tasks) {
+void add_payment_tasks(const Observations& observations, size_t max_batch_count, std::vector<RelayTask>& tasks) {
   const ContractState& contract = *observations.contract;
-  const std::optional<Checkpoint> checkpoint = find_largest_checkpoint(observations, contract.head.time_s);
+  const std::optional<Checkpoint> checkpoint = find_largest_checkpoint(observations, true);
   if (!checkpoint || contract.is_held()) return;
   std::vector<uint64_t> new_indexes;
   std::vector<uint64_t> refused_indexes;
@@ -82,18 +88,15 @@ void add_payment_tasks(const Observations& observations, std::vector<RelayTask>&
 
 void add_checkpoint_task(const Observations& observations, Duration interval, std::vector<RelayTask>& tasks) {
   const ContractState& contract = *observations.contract;
-  const std::optional<Checkpoint> last = find_largest_checkpoint(observations, UINT64_MAX);
+  const std::optional<Checkpoint> last = find_largest_checkpoint(observations, false);
   const uint64_t covered_count = last ? last->withdrawal_count : 0;
   if (covered_count >= observations.withdrawal_count) return;
   if (last && last->payout_time_s + interval / 1s > contract.head.time_s + contract.summary.dispute_s) return;
-  RelayTask task{
-      .name = fmt::format("the checkpoint after leaf count {}", covered_count),
-      .statement = Statement{StatementKind::checkpoint, contract.history.generation, observations.withdrawal_count,
-                             observations.log.compute_root(observations.withdrawal_count)},
-      .is_rewarded = false};
-  for (uint64_t index = covered_count; index < observations.withdrawal_count && !task.is_rewarded; ++index)
-    task.is_rewarded = is_rewarded(observations, index);
-  tasks.push_back(std::move(task));
+  tasks.push_back(
+      {.name = fmt::format("the checkpoint after leaf count {}", covered_count),
+       .statement = Statement{StatementKind::checkpoint, contract.history.generation, observations.withdrawal_count,
+                              observations.log.compute_root(observations.withdrawal_count)},
+       .is_rewarded = has_rewarded_leaf(observations, covered_count)});
 }
 
 // A hold is renewed when half of it is left.
@@ -153,7 +156,8 @@ Result<> check_statement(const Observations& observations, const Statement& stat
   return make_error("the validator's state has no such {}", get_name(statement.kind));
 }
 
-std::vector<RelayTask> list_relay_tasks(const Observations& observations, Duration checkpoint_interval) {
+std::vector<RelayTask> list_relay_tasks(const Observations& observations, Duration checkpoint_interval,
+                                        size_t max_batch_count) {
   const ContractHistory& history = observations.contract->history;
   if (history.is_locked) return {};
   std::vector<RelayTask> tasks;
@@ -167,8 +171,18 @@ std::vector<RelayTask> list_relay_tasks(const Observations& observations, Durati
   add_set_tasks(observations, tasks);
   if (observations.deficit_micro_usd > 0) return tasks;
   add_checkpoint_task(observations, checkpoint_interval, tasks);
-  add_payment_tasks(observations, tasks);
+  add_payment_tasks(observations, max_batch_count, tasks);
   return tasks;
+}
+
+void CheckpointWait::update(const Observations& observations, TimePoint now) {
+  const uint64_t covered_count = find_largest_checkpoint(observations, false).value_or(Checkpoint()).withdrawal_count;
+  if (covered_count >= withdrawal_count_) start_time_.reset();
+  if (covered_count >= observations.withdrawal_count || (start_time_ && is_rewarded_)) return;
+  is_rewarded_ = has_rewarded_leaf(observations, covered_count);
+  if (start_time_ && !is_rewarded_) return;
+  start_time_ = now;
+  withdrawal_count_ = observations.withdrawal_count;
 }
 
 }  // namespace tuvalo::bridge

@@ -104,7 +104,7 @@ TEST_F(PolicyTest, AValidatorThatAThiefHasStalledStoppedOrRemovedHoldsForAsLongA
   for (const ValidatorState state : {ValidatorState::behind, ValidatorState::unreachable}) {
     detector = {};
     validator_state = state;
-    contract.history.checkpoints = {{99, {7}}};
+    contract.history.checkpoints = {{99, {7}, 1'400}};
     EXPECT_FALSE(is_holding(0s));
     EXPECT_FALSE(is_holding(99s));
     EXPECT_TRUE(is_holding(100s));
@@ -203,6 +203,71 @@ TEST_F(PolicyTest, ACheckpointThatAFalseDepositMakesGenuineLocksWithinItsDispute
   observations.deficit_micro_usd = 1;
   EXPECT_TRUE(is_holding(199s));
   EXPECT_THAT(find_alarm(299s), HasSubstr("credited more"));
+}
+
+TEST_F(PolicyTest, RestartsPostponeNoLock) {
+  observations.deficit_micro_usd = 1;
+  const auto restart = [&](Duration time) {
+    detector = AlarmDetector(decode<SuspicionTimes>(encode(detector.get_times(1s))).value());
+    const uint64_t deficit = std::exchange(observations.deficit_micro_usd, 0);
+    observations.has_validator_state = false;
+    miss_answer(time);
+    observations.has_validator_state = true;
+    observations.deficit_micro_usd = deficit;
+  };
+  for (Duration time = 0s; time < 90s; time += 30s) {
+    EXPECT_EQ(find_alarm(time), "none");
+    EXPECT_EQ(find_alarm(time + 30s), "none");
+    restart(time + 30s);
+  }
+  EXPECT_EQ(find_alarm(90s), "none");
+  EXPECT_THAT(find_alarm(100s), HasSubstr("credited more"));
+}
+
+TEST_F(PolicyTest, AProcessThatReturnsLateHoldsAnUnknownCheckpointWithinSeconds) {
+  validator_state = ValidatorState::unreachable;
+  contract.history.checkpoints = {make_checkpoint(5)};
+  EXPECT_FALSE(is_holding(0s));
+  EXPECT_FALSE(is_holding(10s));
+  detector = {};
+  contract.history.checkpoints.push_back({99, {7}, 1'300});
+  EXPECT_FALSE(is_holding(0s));
+  EXPECT_TRUE(is_holding(5s));
+}
+
+TEST_F(PolicyTest, OnlyAProvenDeficitLocksAndOneThatAnOldHeadHidesHolds) {
+  observations.deficit_micro_usd = 1;
+  observations.deficit_cause = DeficitCause::newer_credits;
+  EXPECT_FALSE(is_holding(0s));
+  EXPECT_FALSE(is_holding(1'000s));
+  EXPECT_EQ(find_alarm(1'000s, false), "none");
+  EXPECT_EQ(find_alarm(1'100s, false), "none");
+  EXPECT_TRUE(observations.hold_reason);
+  EXPECT_FALSE(is_holding(1'101s));
+  observations.deficit_cause = DeficitCause::missing_funds;
+  EXPECT_FALSE(is_holding(1'102s));
+  EXPECT_TRUE(is_holding(1'107s));
+  EXPECT_THAT(find_alarm(1'202s), HasSubstr("credited more"));
+}
+
+TEST_F(PolicyTest, ARecoveryRestartsTheTimers) {
+  observations.deficit_micro_usd = 1;
+  EXPECT_EQ(find_alarm(0s), "none");
+  EXPECT_THAT(find_alarm(100s), HasSubstr("credited more"));
+  ++contract.history.generation;
+  miss_answer(101s);
+}
+
+TEST_F(PolicyTest, AShorterCheckpointDoesNotRestartAWithdrawalsWait) {
+  CheckpointWait wait;
+  for (uint64_t count = 1; count < 4; ++count) {
+    contract.history.checkpoints.push_back(make_checkpoint(count));
+    wait.update(observe(), TimePoint() + count * 1s);
+    EXPECT_EQ(wait.get_start_time(), TimePoint() + 1s);
+  }
+  contract.history.checkpoints.push_back(make_checkpoint(4));
+  wait.update(observe(), TimePoint() + 9s);
+  EXPECT_FALSE(wait.get_start_time());
 }
 
 TEST_F(PolicyTest, ARefusedTransferIsRetriedInABatchOfItsOwn) {

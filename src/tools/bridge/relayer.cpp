@@ -36,22 +36,36 @@ Result<Bytes> encode_task(const ContractState& contract, const RelayTask& task, 
   return shortest;
 }
 
+bool is_checkpoint(const RelayTask& task) {
+  return task.statement && task.statement->kind == StatementKind::checkpoint;
+}
+
 }  // namespace
+
+void Relayer::update_tasks() {
+  const Observations& observations = shared_.observations;
+  const std::tuple inputs(observations.contract, observations.withdrawal_count, observations.sets.size(),
+                          observations.deficit_micro_usd, observations.has_validator_state,
+                          observations.alarm.has_value(), observations.hold_reason.has_value());
+  const bool has_new_inputs = std::exchange(task_inputs_, inputs) != inputs;
+  if (has_new_inputs) checkpoint_wait_.update(observations, steady_clock::now());
+  const uint64_t total_paid = observations.contract->history.total_paid_micro_usd;
+  if (std::exchange(total_paid_micro_usd_, total_paid) != total_paid)
+    batch_count_ = std::min(2 * batch_count_, max_payment_batch_count);
+  const Duration interval = shared_.config.checkpoint_interval;
+  const std::optional<TimePoint> start_time = checkpoint_wait_.get_start_time();
+  const bool is_overdue = start_time && steady_clock::now() >= *start_time + interval;
+  const std::pair options(is_overdue ? Duration() : interval, batch_count_);
+  if (std::exchange(task_options_, options) != options || has_new_inputs)
+    tasks_ = list_relay_tasks(observations, options.first, options.second);
+  if (std::ranges::none_of(tasks_, is_checkpoint)) shared_.checkpoint_call.clear();
+}
 
 Result<> Relayer::poll() {
   std::unique_lock lock(shared_.mutex);
-  const Observations& observations = shared_.observations;
-  const ContractStatePtr contract = observations.contract;
+  const ContractStatePtr contract = shared_.observations.contract;
   if (!contract) return {};
-  const std::tuple inputs(contract, observations.withdrawal_count, observations.sets.size(),
-                          observations.deficit_micro_usd, observations.has_validator_state,
-                          observations.alarm.has_value(), observations.hold_reason.has_value());
-  if (std::exchange(task_inputs_, inputs) != inputs)
-    tasks_ = list_relay_tasks(observations, shared_.config.checkpoint_interval);
-  const auto is_checkpoint = [](const RelayTask& task) {
-    return task.statement && task.statement->kind == StatementKind::checkpoint;
-  };
-  if (std::ranges::none_of(tasks_, is_checkpoint)) shared_.checkpoint_call.clear();
+  update_tasks();
   lock.unlock();
 
   std::erase_if(progress_,
@@ -59,8 +73,11 @@ Result<> Relayer::poll() {
   for (const RelayTask& task : tasks_) progress_.try_emplace(task.name, steady_clock::now());
   Result<> outcome;
   for (const RelayTask& task : tasks_) {
+    const bool is_new_attempt = !sender_.is_repeating_error();
     const Result<bool> is_pending = run_task(*contract, task);
     if (is_pending.value_or(false)) break;
+    if (!is_pending && is_new_attempt && task.payment_count > 1)
+      batch_count_ = std::min(batch_count_, task.payment_count / 2);
     if (!is_pending && outcome) outcome = make_error("{}: {}", task.name, is_pending.error().message);
   }
   return outcome;
@@ -68,13 +85,12 @@ Result<> Relayer::poll() {
 
 Result<bool> Relayer::run_task(const ContractState& contract, const RelayTask& task) {
   const Bytes data = task.statement ? TUVALO_TRY(build_signed_call(contract, task)) : task.call_data;
-  if (task.statement && task.statement->kind == StatementKind::checkpoint) {
+  if (is_checkpoint(task)) {
     const std::lock_guard lock(shared_.mutex);
     shared_.checkpoint_call = data;
   }
   const bool is_urgent = task.statement && is_veto(task.statement->kind);
-  const bool has_turn = steady_clock::now() >= progress_.at(task.name).due_time + compute_delay(contract, task);
-  if (!is_urgent && !(shared_.config.is_relaying && task.is_rewarded && has_turn)) return false;
+  if (!is_urgent && !(shared_.config.is_relaying && task.is_rewarded && has_turn(contract, task))) return false;
   if (task.is_retry) {
     const Bytes paid_amount = TUVALO_TRY(rpc_.call_contract(contract.summary.identity.address, data));
     if (TUVALO_TRY(evm::AbiReader(paid_amount).read_uint(0)) == 0) {
@@ -83,7 +99,7 @@ Result<bool> Relayer::run_task(const ContractState& contract, const RelayTask& t
     }
   }
   const std::optional<evm::Word> hash =
-      TUVALO_TRY(sender_.send_call({contract.summary.identity.address, data}, contract.head.number, is_urgent));
+      TUVALO_TRY(sender_.send_call({contract.summary.identity.address, data}, contract.head.hash, is_urgent));
   if (hash) spdlog::info("sent {} in transaction {}", task.name, evm::format_data(*hash));
   return true;
 }
@@ -115,6 +131,14 @@ void Relayer::collect_signatures(const Statement& statement, const Hash& message
       if (crypto::verify_signature(key, message, signature)) signatures[key] = signature;
     }
   }
+}
+
+// A shorter checkpoint renames the task of a checkpoint, but restarts no turn once a withdrawal has waited an interval.
+bool Relayer::has_turn(const ContractState& contract, const RelayTask& task) const {
+  TimePoint due_time = progress_.at(task.name).due_time;
+  if (const std::optional<TimePoint> start_time = checkpoint_wait_.get_start_time(); start_time && is_checkpoint(task))
+    due_time = std::clamp(due_time, *start_time, *start_time + shared_.config.checkpoint_interval);
+  return steady_clock::now() >= due_time + compute_delay(contract, task);
 }
 
 // A process outside the signing set comes last.

@@ -1,4 +1,4 @@
-// The `tuvalo bridge` process. It keeps no progress of its own: each thread derives what is due from the two chains.
+// The `tuvalo bridge` process. It keeps no queue of work: each thread derives what is due from the two chains.
 #pragma once
 
 #include "bridge/config.hpp"

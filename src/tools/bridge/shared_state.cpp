@@ -10,9 +10,12 @@ void SharedState::report_outcome(const std::string& activity, const Result<>& ou
   const std::lock_guard lock(mutex);
   if (outcome) {
     if (problems.erase(activity) > 0) spdlog::info("{}: it works again", activity);
-  } else if (std::exchange(problems[activity], outcome.error().message) != outcome.error().message) {
-    spdlog::warn("{}: {}", activity, outcome.error().message);
+    return;
   }
+  // A cause may quote an EVM node or a peer.
+  std::string cause = outcome.error().message;
+  std::ranges::replace_if(cause, [](unsigned char byte) { return byte < ' ' || byte > '~'; }, '?');
+  if (std::exchange(problems[activity], cause) != cause) spdlog::warn("{}: {}", activity, cause);
 }
 
 Result<Signatures> SharedState::sign_statement(const Statement& statement) {

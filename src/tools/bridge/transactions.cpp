@@ -22,6 +22,20 @@ Result<uint64_t> fetch_number(evm::RpcClient& rpc, const evm::Address& contract,
   return evm::AbiReader(reply).read_uint(0);
 }
 
+// USDT refuses to change an allowance unless the old or the new one is zero.
+Result<> approve_amount(evm::RpcClient& rpc, evm::TransactionSender& sender, const evm::Address& token,
+                        const evm::Address& spender, uint64_t amount) {
+  const auto approve = [&](uint64_t allowance) {
+    return sender.execute_call({token, evm::encode_call("approve(address,uint256)",
+                                                        {evm::encode_address(spender), evm::encode_uint(allowance)})});
+  };
+  const Bytes query = evm::encode_call("allowance(address,address)",
+                                       {evm::encode_address(sender.get_address()), evm::encode_address(spender)});
+  if (TUVALO_TRY(fetch_number(rpc, token, query)) > 0) TUVALO_TRY(approve(0));
+  TUVALO_TRY(approve(amount));
+  return {};
+}
+
 }  // namespace
 
 Result<evm::Receipt> deploy_bytecode(evm::TransactionSender& sender, const Path& bytecode_file, ByteView arguments) {
@@ -73,9 +87,7 @@ Result<evm::Receipt> send_deposit(evm::RpcClient& rpc, evm::TransactionSender& s
     return make_error("{} holds {} micro-USD of the token, expected {}", evm::format_data(sender.get_address()),
                       balance, deposit.amount);
   }
-  const Bytes approval = evm::encode_call("approve(address,uint256)",
-                                          {evm::encode_address(contract), evm::encode_uint(deposit.amount.value)});
-  TUVALO_TRY(sender.execute_call({token, approval}));
+  TUVALO_TRY(approve_amount(rpc, sender, token, contract, deposit.amount.value));
   return sender.execute_call({contract, encode_deposit_call(deposit)});
 }
 

@@ -1,6 +1,7 @@
 #include "bridge/validator_client.hpp"
 
 #include <boost/json.hpp>
+#include <thread>
 
 #include "api/api_client.hpp"
 #include "crypto/account_id.hpp"
@@ -27,6 +28,19 @@ Result<execution::BridgeView> ValidatorClient::fetch_view(const execution::Bridg
   if (view.deposit_statuses.size() != request.deposits.size()) return make_error("the view lacks a deposit's status");
   if (view.sets.empty()) return make_error("the chain has not dealt its first epoch key yet");
   return view;
+}
+
+Result<execution::BridgeView> ValidatorClient::fetch_live_view(Duration timeout) {
+  for (const auto deadline = std::chrono::steady_clock::now() + timeout;; std::this_thread::sleep_for(100ms)) {
+    execution::BridgeView view = TUVALO_TRY(fetch_view());
+    if (view.is_current && view.is_live) return view;
+    if (std::chrono::steady_clock::now() >= deadline) {
+      return make_error(
+          "the validator is catching up, is not in the validator set or executes no new blocks, so its set of height "
+          "{} may have retired keys",
+          view.height);
+    }
+  }
 }
 
 Result<> ValidatorClient::attest_deposits(std::span<const protocol::Deposit> deposits) {

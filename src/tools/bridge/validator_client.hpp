@@ -15,6 +15,8 @@ class ValidatorClient {
   [[nodiscard]] static Result<ValidatorClient> create(const Config& config);
 
   [[nodiscard]] Result<execution::BridgeView> fetch_view(const execution::BridgeRequest& request = {});
+  // Fails unless the validator shows within `timeout` that it is a member and executes new blocks.
+  [[nodiscard]] Result<execution::BridgeView> fetch_live_view(Duration timeout = 15s);
   [[nodiscard]] Result<> attest_deposits(std::span<const protocol::Deposit> deposits);
 
  private:

@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "bridge/stored_file.hpp"
 #include "net/system_clock.hpp"
 
 namespace tuvalo::bridge {
@@ -20,33 +21,25 @@ constexpr Duration attestation_repeat_interval = 2s;
 constexpr Duration report_repeat_interval = 1s;
 // A report makes the chain count again, which a change of stakes alone does not.
 constexpr uint64_t max_report_age_blocks = 12'000;
-// An EVM node with an older head may lack deposits that the chain has rightly credited.
+// A head may be this old, or a quarter of the dispute period if that is more.
 constexpr uint64_t max_head_age_s = 30;
+constexpr const char* timers_file_name = "timers";
+// A restart loses at most this much of a timer.
+constexpr Duration timer_resolution = 250ms;
+// Added to the id of a deposit that the chain has credited with other contents. No contract gets that many deposits.
+constexpr uint64_t displaced_id_offset = uint64_t{1} << 40;
 constexpr Duration max_answer_age = 1s;
 constexpr size_t max_peer_page_bytes = size_t{1} << 20;
 constexpr size_t max_peer_retry_count = 50;
 constexpr Duration peer_retry_interval = 100ms;
 
-// A process whose EVM node has stalled would miss a forged checkpoint.
-Result<> check_head_age(const ContractState& contract, uint64_t now_s) {
-  const uint64_t max_age_s = std::max(max_head_age_s, contract.summary.dispute_s / 4);
-  if (now_s <= contract.head.time_s + max_age_s) return {};
-  return make_error("the EVM node's latest block is more than {} s old", max_age_s);
-}
+uint64_t get_unix_time_s() { return net::SystemClock().get_wall_time_ms() / 1000; }
 
-// `view` has the statuses of the deposits from `first_index`. An uncredited one is owed too, and so backs nothing. So
-// is a conflicting one until it is final and raises the alarm itself, because finality may outlast the dispute period.
-uint64_t compute_deficit(const ContractState& contract, size_t first_index, const BridgeView& view) {
-  unsigned __int128 owed = view.inflow_micro_usd;
-  for (size_t index = first_index; index < first_index + view.deposit_statuses.size(); ++index) {
-    const DepositStatus status = view.deposit_statuses[index - first_index];
-    if (status == DepositStatus::uncredited ||
-        (status == DepositStatus::conflicting && index >= contract.final_deposit_count))
-      owed += contract.history.deposits[index].amount.value;
-  }
-  owed -= std::min<decltype(owed)>(owed, contract.summary.balance_micro_usd);
-  owed -= std::min<decltype(owed)>(owed, contract.history.total_paid_micro_usd);
-  return static_cast<uint64_t>(std::min<decltype(owed)>(owed, UINT64_MAX));
+// A process whose EVM node has stalled would miss a forged checkpoint.
+Result<> check_head_age(const ContractState& contract) {
+  const uint64_t max_age_s = std::max(max_head_age_s, contract.summary.dispute_s / 4);
+  if (get_unix_time_s() <= contract.head.time_s + max_age_s) return {};
+  return make_error("the EVM node's latest block is more than {} s old", max_age_s);
 }
 
 // Waits while the peer's rate limit refuses the request.
@@ -84,8 +77,21 @@ Result<std::vector<WithdrawalAuthorization>> fetch_from_peer(const std::string& 
 Watcher::Watcher(SharedState& shared, ValidatorClient validator) : shared_(shared), validator_(std::move(validator)) {
   const Result<Membership> stored = read_membership(shared_.config.data_directory);
   shared_.report_outcome("membership", stored.map([](const Membership&) {}));
+  const auto times = read_stored_value<SuspicionTimes>(shared_.config.data_directory / timers_file_name);
+  if (!times) spdlog::warn("the timers start at 0: {}", times.error().message);
   const std::lock_guard lock(shared_.mutex);
   shared_.membership = stored_membership_ = stored.value_or(Membership());
+  detector_ = AlarmDetector(stored_times_ = times.value_or(SuspicionTimes()));
+}
+
+Result<> Watcher::store_timers() {
+  std::unique_lock lock(shared_.mutex);
+  SuspicionTimes times = detector_.get_times(timer_resolution);
+  lock.unlock();
+  if (times == stored_times_) return {};
+  TUVALO_TRY(write_stored_bytes(shared_.config.data_directory / timers_file_name, encode(times)));
+  stored_times_ = std::move(times);
+  return {};
 }
 
 Result<> Watcher::poll() {
@@ -93,8 +99,7 @@ Result<> Watcher::poll() {
   const ContractStatePtr contract = shared_.latest_contract;
   lock.unlock();
   if (!contract) return {};
-  const uint64_t now_s = net::SystemClock().get_wall_time_ms() / 1000;
-  shared_.report_outcome("evm_head", check_head_age(*contract, now_s));
+  shared_.report_outcome("evm_head", check_head_age(*contract));
   const Result<ValidatorState> state = compare_chains(contract);
   lock.lock();
   validator_state_ = state.value_or(ValidatorState::unreachable);
@@ -103,6 +108,12 @@ Result<> Watcher::poll() {
   update_verdict();
   if (!state) return tl::unexpected(state.error());
   return is_view_current_ ? Result<>() : make_error("it is catching up, or is not in the validator set");
+}
+
+void Watcher::update_deficit(const ContractState& contract) {
+  const Deficit deficit = deficit_tracker_.compute_deficit(contract);
+  shared_.observations.deficit_micro_usd = deficit.amount_micro_usd;
+  shared_.observations.deficit_cause = deficit.cause;
 }
 
 // What the validator has shown stays true while it does not answer, so relaying and traders' reads go on.
@@ -114,11 +125,13 @@ void Watcher::update_verdict() {
   observations.conflicting_deposit_id.reset();
   if (conflict_ && conflict_->first >= contract.history.earlier_generations_deposit_count)
     observations.conflicting_deposit_id = conflict_->second;
-  const bool is_contract_current = !shared_.problems.contains("evm") && net::SystemClock().get_wall_time_ms() / 1000 <=
-                                                                            contract.head.time_s + max_head_age_s;
+  observations.removed_deposit_id = contract.removed_deposits.empty() ? std::nullopt : removed_deposit_id_;
+  update_deficit(contract);
+  const bool is_contract_current = check_head_age(contract).has_value();
   ValidatorState validator_state = validator_state_;
   if (steady_clock::now() - answer_time_ > max_answer_age) validator_state = ValidatorState::unreachable;
-  if (has_resigned()) validator_state = ValidatorState::resigned;
+  observations.is_validator_live = validator_state == ValidatorState::live;
+  if (!observations.is_validator_live && has_resigned()) validator_state = ValidatorState::resigned;
   const auto [alarm, hold_reason] =
       detector_.judge_observations(observations, validator_state, is_contract_current, steady_clock::now());
   if (std::exchange(observations.alarm, alarm) != alarm && alarm) spdlog::error("locking the contract: {}", *alarm);
@@ -128,8 +141,9 @@ void Watcher::update_verdict() {
 
 Result<ValidatorState> Watcher::compare_chains(const ContractStatePtr& contract) {
   if (std::exchange(scan_number_, contract->scan_number) != contract->scan_number) {
-    credited_count_ = attested_count_ = 0;
-    last_conflict_index_.reset();
+    credited_count_ = attested_count_ = matched_conflict_count_ = 0;
+    conflict_indexes_.clear();
+    displaced_deposits_.clear();
   }
   Observations& observations = shared_.observations;
   const size_t first_index = credited_count_;
@@ -146,16 +160,21 @@ Result<ValidatorState> Watcher::compare_chains(const ContractStatePtr& contract)
                                               ? Result<>()
                                               : make_error("the chain's newest set has none of this process's keys"));
   if (!TUVALO_TRY(store_withdrawals(view))) return ValidatorState::unreachable;
+  const std::optional<uint64_t> removed_deposit_id = TUVALO_TRY(find_credited_id(contract->removed_deposits));
+  const std::vector<protocol::Deposit> displaced_deposits = TUVALO_TRY(attest_displaced_deposits(*contract));
 
   const std::lock_guard lock(shared_.mutex);
   if (!observations.contract) observations.contract = contract;
   observations.has_validator_state = true;
   conflict_.reset();
-  if (last_conflict_index_)
-    conflict_.emplace(*last_conflict_index_, contract->history.deposits.at(*last_conflict_index_).id);
+  if (const auto last = conflict_indexes_.rbegin(); last != conflict_indexes_.rend())
+    conflict_.emplace(*last, contract->history.deposits.at(*last).id);
   observations.withdrawal_count = std::max(observations.withdrawal_count, view.withdrawal_count);
   observations.sets.insert(view.sets.begin(), view.sets.end());
-  observations.deficit_micro_usd = compute_deficit(*contract, first_index, view);
+  removed_deposit_id_ = removed_deposit_id;
+  deficit_tracker_.record_view(*contract, first_index, view, get_unix_time_s());
+  for (const protocol::Deposit& deposit : displaced_deposits) deficit_tracker_.add_displaced_deposit(deposit);
+  update_deficit(*contract);
   if (member_key == nullptr) return ValidatorState::behind;
   if (view.is_current) prepare_report(*contract, view, *member_key);
   return view.is_current && view.is_live ? ValidatorState::live : ValidatorState::behind;
@@ -178,6 +197,53 @@ Result<BridgeView> Watcher::fetch_view(std::span<const protocol::Deposit> deposi
   return view;
 }
 
+Result<std::optional<uint64_t>> Watcher::find_credited_id(const std::vector<protocol::Deposit>& deposits) {
+  if (deposits.empty()) return std::nullopt;
+  const std::vector<DepositStatus> statuses = TUVALO_TRY(fetch_view(deposits)).deposit_statuses;
+  const auto credited = std::ranges::find(statuses, DepositStatus::credited);
+  return credited != statuses.end() ? std::optional(deposits[credited - statuses.begin()].id) : std::nullopt;
+}
+
+// A reorganization may only have changed the order of deposits, each of which is then credited under another's id.
+Result<> Watcher::find_displaced_deposits(const ContractState& contract) {
+  std::vector<protocol::Deposit> candidates;  // one for each conflicting id whose credit is not matched yet
+  for (const size_t index : conflict_indexes_) candidates.push_back(contract.history.deposits.at(index));
+  std::vector<protocol::Deposit> displaced;
+  for (const size_t index : conflict_indexes_) {
+    const protocol::Deposit& deposit = contract.history.deposits[index];
+    for (protocol::Deposit& candidate : candidates)
+      candidate = {candidate.id, deposit.target, deposit.account, deposit.amount};
+    if (const std::optional<uint64_t> id = TUVALO_TRY(find_credited_id(candidates))) {
+      candidates.erase(std::ranges::find(candidates, *id, &protocol::Deposit::id));
+    } else {
+      displaced.emplace_back(deposit).id += displaced_id_offset;
+    }
+  }
+  displaced_deposits_ = std::move(displaced);
+  matched_conflict_count_ = conflict_indexes_.size();
+  return {};
+}
+
+// They are attested only after a recovery, because until then the other credit of the id is an alarm. The operators of
+// a contract of release 0.6.0 may have repaid them by hand.
+Result<std::vector<protocol::Deposit>> Watcher::attest_displaced_deposits(const ContractState& contract) {
+  std::vector<protocol::Deposit> uncredited;
+  if (conflict_indexes_.empty() || contract.summary.dispute_blocks == 0) return uncredited;
+  if (matched_conflict_count_ != conflict_indexes_.size() && is_view_current_)
+    TUVALO_TRY(find_displaced_deposits(contract));
+  const BridgeView view = TUVALO_TRY(fetch_view(displaced_deposits_));
+  for (size_t index = 0; index < view.deposit_statuses.size(); ++index) {
+    if (view.deposit_statuses[index] == DepositStatus::uncredited) uncredited.push_back(displaced_deposits_[index]);
+  }
+  const bool is_recovered = *conflict_indexes_.rbegin() < contract.history.earlier_generations_deposit_count;
+  if (is_recovered && view.is_current && !uncredited.empty() && steady_clock::now() >= displaced_repeat_time_) {
+    const auto page = std::span(uncredited).first(std::min(uncredited.size(), execution::max_bridge_page_count));
+    shared_.report_outcome("displaced_deposits", validator_.attest_deposits(page));
+    displaced_repeat_time_ = steady_clock::now() + attestation_repeat_interval;
+  }
+  return uncredited;
+}
+
 void Watcher::update_membership(const BridgeView& view, bool is_member) {
   Membership membership = shared_.membership;
   for (const auto& [validator, report] : view.reports)
@@ -185,10 +251,10 @@ void Watcher::update_membership(const BridgeView& view, bool is_member) {
   // A validator that has lost its disk shows itself as a member again, but executes no new blocks.
   if (is_member && view.is_current && view.is_live) membership.resigned_key.reset();
   for (const crypto::SigningKey& own : shared_.consensus_keys) {
-    if (!is_member && std::ranges::count(view.resigned_keys, own.get_public_key()) > 0)
+    if (std::ranges::count(view.resigned_keys, own.get_public_key()) > 0)
       membership.resigned_key = own.get_public_key();
   }
-  if (membership != stored_membership_) {
+  if (membership != stored_membership_ || !has_membership_file(shared_.config.data_directory)) {
     const Result<> written = write_membership(shared_.config.data_directory, membership);
     if (written) stored_membership_ = membership;
     shared_.report_outcome("membership", written);
@@ -220,7 +286,7 @@ Result<> Watcher::attest_deposits(const ContractState& contract, size_t first_in
   size_t attested_count = attested_count_;
   for (size_t index = first_index; index < end_index; ++index) {
     const DepositStatus status = view.deposit_statuses[index - first_index];
-    if (status == DepositStatus::conflicting) last_conflict_index_ = std::max(last_conflict_index_.value_or(0), index);
+    if (status == DepositStatus::conflicting) conflict_indexes_.insert(index);
     if (status != DepositStatus::uncredited) {
       if (credited_count_ == index) ++credited_count_;
     } else if ((index >= attested_count_ || is_repetition) && due.size() < execution::max_bridge_page_count) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "bridge/alarm_detector.hpp"
+#include "bridge/deficit_tracker.hpp"
 #include "bridge/shared_state.hpp"
 #include "bridge/validator_client.hpp"
 
@@ -17,17 +18,24 @@ class Watcher {
   [[nodiscard]] Result<> poll();
   // Another thread calls it too, because a validator that hangs blocks poll().
   void update_verdict();
+  // A third thread calls it, because a disk that hangs must delay no verdict.
+  [[nodiscard]] Result<> store_timers();
 
  private:
   // Updates the observations, unless it fails or must fetch more withdrawals first.
   Result<ValidatorState> compare_chains(const ContractStatePtr& contract);
   // The view has the status of each of `deposits` if the validator is current, and otherwise those of one page.
   Result<execution::BridgeView> fetch_view(std::span<const protocol::Deposit> deposits);
+  Result<std::optional<uint64_t>> find_credited_id(const std::vector<protocol::Deposit>& deposits);
+  Result<> find_displaced_deposits(const ContractState& contract);
+  // Returns the deposits whose ids are taken and that are not credited under their second id yet.
+  Result<std::vector<protocol::Deposit>> attest_displaced_deposits(const ContractState& contract);
   // Returns whether the log now has all withdrawals of `view`.
   Result<bool> store_withdrawals(const execution::BridgeView& view);
   Result<> fetch_evicted_withdrawals(const crypto::MerkleAccumulator& evicted);
-  // Requires SharedState::mutex.
+  // These two require SharedState::mutex.
   Result<> discard_withdrawals();
+  void update_deficit(const ContractState& contract);
   Result<> attest_deposits(const ContractState& contract, size_t first_index, const execution::BridgeView& view);
   // Returns null if the view's newest set has none of this process's keys.
   const crypto::SigningKey* find_member_key(const execution::BridgeView& view) const;
@@ -39,17 +47,24 @@ class Watcher {
   ValidatorClient validator_;
   // SharedState::mutex guards these.
   AlarmDetector detector_;
+  DeficitTracker deficit_tracker_;
   ValidatorState validator_state_ = ValidatorState::unreachable;
   TimePoint answer_time_;                                // of `validator_state_`
   std::optional<std::pair<size_t, uint64_t>> conflict_;  // the index and id of the last conflicting deposit
+  std::optional<uint64_t> removed_deposit_id_;
 
+  SuspicionTimes stored_times_;
   Membership stored_membership_;
   bool is_view_current_ = false;
   uint64_t scan_number_ = 0;
   // Indexes into the contract's deposits.
   size_t credited_count_ = 0;  // All earlier deposits are final and credited.
   size_t attested_count_ = 0;
-  std::optional<size_t> last_conflict_index_;
+  std::set<size_t> conflict_indexes_;
+  // Those of the first `matched_conflict_count_` conflicts that no other id has credited, with their second ids.
+  std::vector<protocol::Deposit> displaced_deposits_;
+  size_t matched_conflict_count_ = 0;
+  TimePoint displaced_repeat_time_;
   TimePoint attestation_repeat_time_;
   std::optional<Bytes> report_;  // for the next request
   TimePoint report_repeat_time_;

@@ -5,6 +5,7 @@
 #include "api/public_api.hpp"
 #include "bridge/bridge_testing.hpp"
 #include "bridge/endpoints.hpp"
+#include "bridge/proposal.hpp"
 #include "launch/key_files.hpp"
 
 namespace tuvalo::bridge {
@@ -56,7 +57,9 @@ class WatcherTest : public testing::Test {
     if (asked.report) ++report_count;
     execution::BridgeView reply = view;
     if (asked.first_withdrawal_index != view.evicted_withdrawals.get_leaf_count()) reply.withdrawals.clear();
-    for (const protocol::Deposit& deposit : asked.deposits) reply.deposit_statuses.push_back(statuses[deposit.id]);
+    for (const protocol::Deposit& deposit : asked.deposits)
+      reply.deposit_statuses.push_back(credited_deposits.contains(deposit) ? DepositStatus::credited
+                                                                           : statuses[deposit.id]);
     return api::make_binary_response(reply);
   }
 
@@ -69,6 +72,7 @@ class WatcherTest : public testing::Test {
   execution::BridgeView view{
       .is_current = true, .withdrawal_root = crypto::MerkleAccumulator().get_root(), .sets = {{Epoch(1), make_set(1)}}};
   std::map<uint64_t, DepositStatus> statuses;
+  std::set<protocol::Deposit> credited_deposits;  // They override `statuses`.
   std::vector<std::string> attestations;
   size_t report_count = 0;
   ContractState contract = make_contract_state();
@@ -201,6 +205,87 @@ TEST_F(WatcherTest, ADepositCreditedWithOtherContentsLocksUntilTheNextRecovery) 
   EXPECT_FALSE(observations.alarm);
 }
 
+TEST_F(WatcherTest, ADepositWhoseIdIsTakenIsOwedAndGetsAnotherIdAfterTheRecovery) {
+  constexpr uint64_t second_id = 71 + (uint64_t{1} << 40);
+  contract.summary.dispute_blocks = 1;
+  contract.history.deposits = {{.id = 71, .amount = protocol::Money(5)}};
+  contract.final_deposit_count = 1;
+  statuses[71] = DepositStatus::conflicting;
+  ASSERT_TRUE(poll());
+  EXPECT_EQ(observations.deficit_micro_usd, 5);
+  EXPECT_THAT(attestations, testing::IsEmpty());
+  contract.history.earlier_generations_deposit_count = 1;
+  ASSERT_TRUE(poll());
+  EXPECT_THAT(attestations, testing::ElementsAre(HasSubstr(fmt::format("\"id\":{}", second_id))));
+  statuses[second_id] = DepositStatus::credited;
+  ASSERT_TRUE(poll());
+  EXPECT_EQ(observations.deficit_micro_usd, 0);
+}
+
+TEST_F(WatcherTest, DepositsThatHaveExchangedTheirIdsAreNotCreditedAgain) {
+  contract.summary.dispute_blocks = 1;
+  contract.history.deposits = {{.id = 71, .amount = protocol::Money(5)}, {.id = 72, .amount = protocol::Money(6)}};
+  credited_deposits = {{.id = 71, .amount = protocol::Money(6)}, {.id = 72, .amount = protocol::Money(5)}};
+  contract.final_deposit_count = contract.history.earlier_generations_deposit_count = 2;
+  statuses[71] = statuses[72] = DepositStatus::conflicting;
+  ASSERT_TRUE(poll());
+  EXPECT_EQ(observations.deficit_micro_usd, 0);
+  EXPECT_THAT(attestations, testing::IsEmpty());
+}
+
+TEST_F(WatcherTest, ARemovedFinalDepositLocksAtOnceIfItIsCredited) {
+  contract.removed_deposits = {{.id = 71}};
+  ASSERT_TRUE(poll());
+  EXPECT_FALSE(observations.alarm);
+  statuses[71] = DepositStatus::credited;
+  ASSERT_TRUE(poll());
+  EXPECT_THAT(observations.alarm.value(), HasSubstr("removed the credited deposit 71"));
+}
+
+TEST_F(WatcherTest, ADataDirectoryThatIsDeletedIsWrittenAgain) {
+  view.withdrawals = make_withdrawals(3);
+  view.withdrawal_count = 3;
+  crypto::MerkleAccumulator tree;
+  for (const auto& withdrawal : view.withdrawals) tree.append(protocol::compute_hash(withdrawal));
+  view.withdrawal_root = tree.get_root();
+  view.reports[1].url = "http://127.0.0.1:1";
+  ASSERT_TRUE(poll());
+  const Path directory = process.directory.get_path();
+  remove_all(directory);
+  ASSERT_TRUE(poll());
+  EXPECT_EQ(read_membership(directory).value().peer_urls.size(), 1);
+  EXPECT_THAT(WithdrawalLog::open(directory).error().message, HasSubstr("is in use"));
+  process.shared.observations.log = {};
+  EXPECT_EQ(WithdrawalLog::open(directory).value().get_tree(), tree);
+}
+
+TEST_F(WatcherTest, OnlyAProcessThatIsNotBehindSaysThatAWithdrawalIsNotPublished) {
+  const auto fetch_status = [&] {
+    EXPECT_TRUE(poll());
+    return answer_request(process.shared, {.method = "GET", .path = "/v1/withdrawals/" + std::string(32, '1')}).status;
+  };
+  view.sets[Epoch(2)] = {{process.shared.consensus_keys[0].get_public_key()}};
+  EXPECT_EQ(fetch_status(), 503);
+  view.is_live = true;
+  EXPECT_EQ(fetch_status(), 404);
+  contract.history.checkpoints = {{1, {7}}};
+  EXPECT_EQ(fetch_status(), 503);
+}
+
+TEST_F(WatcherTest, ARecoveryTakesOnlyThePresentKeysOfALiveValidator) {
+  EXPECT_THAT(create_client().fetch_live_view(0s).error().message, HasSubstr("may have retired keys"));
+  view.is_live = true;
+  const BridgeSet present_set = create_client().fetch_live_view().value().sets.rbegin()->second;
+  EXPECT_TRUE(check_recovery_keys({.next_set = make_set(9)}, present_set));
+  EXPECT_THAT(check_recovery_keys({.next_set = {{{7}}}}, present_set).error().message, HasSubstr("present set lacks"));
+}
+
+TEST(SharedState, AProblemsCauseHasNoControlCharacter) {
+  TestProcess process;
+  process.shared.report_outcome("evm", make_error("a\nb\x1b"));
+  EXPECT_EQ(process.shared.problems["evm"], "a?b?");
+}
+
 // The contract has a checkpoint that the validator lacks.
 class UnknownCheckpointTest : public WatcherTest {
  protected:
@@ -246,6 +331,23 @@ TEST_F(UnknownCheckpointTest, AResignationOutlastsTheValidatorItsDiskAndTheProce
   EXPECT_EQ(find_signed_veto(), "none");
   restart_without_validator();
   EXPECT_EQ(find_signed_veto(), "none");
+}
+
+TEST_F(UnknownCheckpointTest, ALeaverThatStopsBeforeItsEpochEndsHoldsNothing) {
+  view.resigned_keys = {own_key};
+  view.sets[Epoch(2)] = {{own_key}};
+  view.is_live = true;
+  EXPECT_EQ(find_signed_veto(), "lock");
+  restart_without_validator();
+  EXPECT_EQ(find_signed_veto(), "none");
+}
+
+TEST_F(UnknownCheckpointTest, TheTimersOutlastTheProcess) {
+  EXPECT_EQ(find_signed_veto(), "hold");
+  ASSERT_TRUE(watcher->store_timers());
+  restart_without_validator();
+  watcher->update_verdict();
+  EXPECT_TRUE(observations.hold_reason);
 }
 
 TEST_F(UnknownCheckpointTest, AStoredResignationCountsNeitherForAnotherKeyNorForALiveMember) {

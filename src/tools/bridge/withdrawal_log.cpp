@@ -1,5 +1,7 @@
 #include "bridge/withdrawal_log.hpp"
 
+#include "bridge/stored_file.hpp"
+
 namespace tuvalo::bridge {
 
 using protocol::WithdrawalAuthorization;
@@ -8,9 +10,10 @@ namespace {
 
 constexpr size_t record_bytes = sizeof(protocol::WithdrawalId) + sizeof(int64_t) + sizeof(protocol::ExternalAddress);
 
-template <class T>
-Result<T> to_result(storage::StorageResult<T> result) {
-  return std::move(result).map_error([](const storage::StorageError& error) { return Error{error.message}; });
+Bytes encode_records(std::span<const WithdrawalAuthorization> authorizations) {
+  Bytes bytes;
+  for (const WithdrawalAuthorization& authorization : authorizations) Encoder(bytes).write(authorization);
+  return bytes;
 }
 
 }  // namespace
@@ -52,13 +55,20 @@ void WithdrawalLog::add_leaves(std::span<const WithdrawalAuthorization> authoriz
   }
 }
 
+Result<> WithdrawalLog::restore_file() {
+  if (file_->is_intact(get_count() * record_bytes)) return {};
+  storage::FileSystem& file_system = storage::get_posix_file_system();
+  lock_.reset();
+  lock_ = TUVALO_TRY(to_result(file_system.lock_directory(path_.parent_path())));
+  TUVALO_TRY(to_result(file_system.replace_file(path_, encode_records(authorizations_))));
+  file_ = TUVALO_TRY(to_result(file_system.open_file(path_, storage::OpenMode::existing)));
+  return {};
+}
+
 Result<> WithdrawalLog::append(std::span<const WithdrawalAuthorization> authorizations) {
+  TUVALO_TRY(restore_file());
   if (authorizations.empty()) return {};
-  Bytes bytes;
-  for (const WithdrawalAuthorization& authorization : authorizations) Encoder(bytes).write(authorization);
-  if (!file_->is_intact(get_count() * record_bytes))
-    return make_error("{} was removed or truncated; restart this process", path_.string());
-  TUVALO_TRY(to_result(file_->write(get_count() * record_bytes, bytes)));
+  TUVALO_TRY(to_result(file_->write(get_count() * record_bytes, encode_records(authorizations))));
   TUVALO_TRY(to_result(file_->sync()));
   add_leaves(authorizations);
   return {};

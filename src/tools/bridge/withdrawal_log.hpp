@@ -15,7 +15,7 @@ class WithdrawalLog {
   // Locks `directory`, and creates it if needed. Ignores a partly written last record.
   [[nodiscard]] static Result<WithdrawalLog> open(const storage::Path& directory);
 
-  // Returns once they are synced.
+  // Returns once they are synced. It first writes the file again if that has been removed or truncated.
   [[nodiscard]] Result<> append(std::span<const protocol::WithdrawalAuthorization> authorizations);
   // Renames the file to withdrawals.damaged, and starts an empty one.
   [[nodiscard]] Result<> discard();
@@ -32,6 +32,7 @@ class WithdrawalLog {
 
  private:
   Result<> load_file();
+  Result<> restore_file();
   void add_leaves(std::span<const protocol::WithdrawalAuthorization> authorizations);
 
   storage::Path path_;

@@ -2,7 +2,7 @@
 #include <boost/json.hpp>
 #include <iostream>
 
-#include "bridge/proposal.hpp"
+#include "bridge/migration.hpp"
 #include "bridge/run.hpp"
 #include "bridge/transactions.hpp"
 #include "cli/commands.hpp"
@@ -92,16 +92,22 @@ void add_deploy_command(Command& group) {
   Command& command = group.add_command("deploy", "Deploy the contract with the chain's present validator set");
   auto& settings = command.create_state<bridge::ContractSettings>();
   auto& bytecode_file = command.create_state<Path>();
+  auto& is_successor = command.create_state<bool>();
   set_config_action(command, [&](const bridge::Config& config) -> Result<> {
     TUVALO_TRY(check_limits(settings.limits));
-    if (config.contract) return make_error("evm.contract is set already, and a chain has one contract");
-    const execution::BridgeView view = TUVALO_TRY(TUVALO_TRY(bridge::ValidatorClient::create(config)).fetch_view());
+    if (config.contract && !is_successor)
+      return make_error("evm.contract is set already, and a chain has one contract; --successor replaces it");
+    if (is_successor) settings.predecessor = TUVALO_TRY(config.get_contract());
+    if (settings.dispute_blocks == 0) settings.dispute_blocks = bridge::get_default_dispute_blocks(settings.dispute_s);
+    const execution::BridgeView view =
+        TUVALO_TRY(TUVALO_TRY(bridge::ValidatorClient::create(config)).fetch_live_view());
     evm::RpcClient rpc(config.rpc_url);
     evm::TransactionSender sender(rpc, TUVALO_TRY(evm::AccountKey::read_file(config.evm_key_file)), config.sender);
     const uint64_t final_block = TUVALO_TRY(rpc.fetch_block("finalized")).number;
     const evm::Receipt receipt = TUVALO_TRY(bridge::deploy_bridge(sender, bytecode_file, view, settings));
-    std::cout << fmt::format("contract = \"{}\"\nfirst_block = {}\n# Transfer {} USD to it before any bridge starts.\n",
-                             evm::format_data(receipt.contract_address.value()), final_block,
+    std::cout << fmt::format("contract = \"{}\"\n", evm::format_data(receipt.contract_address.value()));
+    if (is_successor) return {};
+    std::cout << fmt::format("first_block = {}\n# Transfer {} USD to it before any bridge starts.\n", final_block,
                              exchange::format_money(protocol::Money(static_cast<int64_t>(view.inflow_micro_usd))));
     return {};
   });
@@ -112,6 +118,9 @@ void add_deploy_command(Command& group) {
   command.add_option("--first-deposit-id", settings.first_deposit_id, "Above every id that the chain has credited")
       .require();
   command.add_option("--dispute-seconds", settings.dispute_s, "From a checkpoint to its first payment");
+  command.add_option("--dispute-blocks", settings.dispute_blocks,
+                     "The least blocks in that time; 0 means one per 16 s");
+  command.add_option("--successor", is_successor, "Deploy it locked, to take over the funds of evm.contract");
   command.add_option("--handover-seconds", settings.handover_s, "From a handover until its set can govern");
   command.add_option("--lock-stake-bps", settings.lock_stake_bps, "The share of stake that can lock");
 }
@@ -138,38 +147,73 @@ void add_deposit_command(Command& group) {
   };
 }
 
-Result<bridge::ContractStatePtr> read_contract(evm::RpcClient& rpc, const bridge::Config& config) {
-  return bridge::ContractReader(rpc, TUVALO_TRY(config.get_contract()), config.first_block).read_state();
+Result<bridge::ContractReader> create_reader(evm::RpcClient& rpc, const bridge::Config& config) {
+  return bridge::ContractReader(rpc, config.first_block,
+                                bridge::read_final_history(config.data_directory, TUVALO_TRY(config.get_contract())));
 }
 
-void add_propose_command(Command& group, bridge::StatementKind kind, std::string description) {
-  Command& command = group.add_command(fmt::format("propose-{}", get_name(kind)), std::move(description));
-  auto& proposal = command.create_state<bridge::Proposal>();
+using ProposalFiller = std::function<Result<>(const bridge::Config&, evm::RpcClient&, const bridge::ContractState&)>;
+
+// `fill_proposal` sets the fields of `proposal` that depend on its kind.
+void set_proposal_action(Command& command, bridge::Proposal& proposal, ProposalFiller fill_proposal) {
   auto& output_path = command.create_state<Path>();
   auto& lifetime_s = command.create_state<uint32_t>() = 86'400;
-  proposal.statement.kind = kind;
-  const bool is_recovery = kind == bridge::StatementKind::recovery;
-  set_config_action(command, [&, is_recovery](const bridge::Config& config) -> Result<> {
+  set_config_action(command, [&, fill_proposal = std::move(fill_proposal)](const bridge::Config& config) -> Result<> {
     evm::RpcClient rpc(config.rpc_url);
-    const bridge::ContractStatePtr contract = TUVALO_TRY(read_contract(rpc, config));
+    const bridge::ContractStatePtr contract = TUVALO_TRY(TUVALO_TRY(create_reader(rpc, config)).read_state());
     proposal.contract = contract->summary.identity;
     proposal.statement.generation = contract->history.generation;
-    if (is_recovery) {
-      TUVALO_TRY(check_limits(proposal.statement.limits));
-      const execution::BridgeView view = TUVALO_TRY(TUVALO_TRY(bridge::ValidatorClient::create(config)).fetch_view());
-      proposal.statement.number = view.sets.rbegin()->first.value;
-      proposal.next_set = view.sets.rbegin()->second;
-      proposal.statement.expiry_time_s = contract->head.time_s + lifetime_s;
-    }
+    proposal.statement.expiry_time_s = contract->head.time_s + lifetime_s;
+    if (fill_proposal) TUVALO_TRY(fill_proposal(config, rpc, *contract));
     const std::string text = bridge::format_proposal(proposal);
     TUVALO_TRY(launch::create_text_file(output_path, text));
     std::cout << text;
     return {};
   });
   command.add_option("--output", output_path, "The proposal file to create").require();
-  if (!is_recovery) return;
+  if (proposal.statement.kind == bridge::StatementKind::recovery)
+    command.add_option("--lifetime-seconds", lifetime_s, "Until the contract refuses it");
+}
+
+const bool& add_stale_set_option(Command& command) {
+  auto& allows_stale_set = command.create_state<bool>();
+  command.add_option("--allow-stale-set", allows_stale_set, "Skip the check that the set is the chain's present one");
+  return allows_stale_set;
+}
+
+void add_lock_proposal_command(Command& group) {
+  Command& command = group.add_command("propose-lock", "Write a lock for operator keys to sign");
+  set_proposal_action(command, command.create_state<bridge::Proposal>(), nullptr);
+}
+
+void add_recovery_proposal_command(Command& group) {
+  Command& command = group.add_command(
+      "propose-recovery",
+      "Write a recovery, which cancels all checkpoints, installs the chain's present set and unlocks");
+  auto& proposal = command.create_state<bridge::Proposal>();
+  proposal.statement.kind = bridge::StatementKind::recovery;
+  const bool& allows_stale_set = add_stale_set_option(command);
+  set_proposal_action(command, proposal, [&](const bridge::Config& config, auto&, auto&) -> Result<> {
+    TUVALO_TRY(check_limits(proposal.statement.limits));
+    bridge::ValidatorClient validator = TUVALO_TRY(bridge::ValidatorClient::create(config));
+    const execution::BridgeView view =
+        TUVALO_TRY(allows_stale_set ? validator.fetch_view() : validator.fetch_live_view());
+    proposal.statement.number = view.sets.rbegin()->first.value;
+    proposal.next_set = view.sets.rbegin()->second;
+    return {};
+  });
   add_limit_options(command, proposal.statement.limits);
-  command.add_option("--lifetime-seconds", lifetime_s, "Until the contract refuses it");
+}
+
+void add_move_proposal_command(Command& group) {
+  Command& command = group.add_command("propose-move", "Write a move of the locked contract's funds to its successor");
+  auto& proposal = command.create_state<bridge::Proposal>();
+  auto& successor = command.create_state<evm::Address>();
+  proposal.statement.kind = bridge::StatementKind::recovery;
+  set_proposal_action(command, proposal, [&](auto&, evm::RpcClient& rpc, const bridge::ContractState& contract) {
+    return bridge::prepare_move(rpc, contract, successor, proposal);
+  });
+  command.add_option("--successor", "HEX", successor, evm::parse_address, "From `deploy --successor`").require();
 }
 
 void add_sign_command(Command& group) {
@@ -199,13 +243,24 @@ void add_submit_command(Command& group) {
   auto& signature_paths = command.create_state<std::vector<Path>>();
   command.add_option("proposal", proposal_path, "The proposal file").require();
   command.add_option("--signature", signature_paths, "A signature file; repeatable").require();
+  const bool& allows_stale_set = add_stale_set_option(command);
   set_config_action(command, [&](const bridge::Config& config) -> Result<> {
     const bridge::Proposal proposal = TUVALO_TRY(bridge::read_proposal(proposal_path));
     evm::RpcClient rpc(config.rpc_url);
-    const bridge::ContractStatePtr contract = TUVALO_TRY(read_contract(rpc, config));
-    const Bytes data = TUVALO_TRY(bridge::encode_proposal_call(proposal, signature_paths, *contract));
+    bridge::ContractReader reader = TUVALO_TRY(create_reader(rpc, config));
     evm::TransactionSender sender(rpc, TUVALO_TRY(evm::AccountKey::read_file(config.evm_key_file)), config.sender);
-    print_receipt(TUVALO_TRY(sender.execute_call({config.contract, data})));
+    if (proposal.move) {
+      print_receipt(TUVALO_TRY(bridge::execute_move(proposal, signature_paths, reader, sender, std::cerr)));
+      return {};
+    }
+    const bridge::ContractStatePtr contract = TUVALO_TRY(reader.read_state());
+    const Bytes data =
+        TUVALO_TRY(bridge::encode_proposal_call(proposal, proposal.statement.kind, signature_paths, *contract));
+    if (proposal.statement.kind == bridge::StatementKind::recovery && !allows_stale_set) {
+      const auto view = TUVALO_TRY(TUVALO_TRY(bridge::ValidatorClient::create(config)).fetch_live_view());
+      TUVALO_TRY(bridge::check_recovery_keys(proposal, view.sets.rbegin()->second));
+    }
+    print_receipt(TUVALO_TRY(sender.execute_urgent_call({config.contract, data})));
     return {};
   });
 }
@@ -248,13 +303,13 @@ void add_redemption_commands(Command& withdrawal_group) {
 
 void add_contract_commands(Command& root) {
   add_process_command(root);
-  Command& group = root.add_command("contract", "Deposit into, deploy, lock or recover the bridge contract");
+  Command& group = root.add_command("contract", "Deposit into, deploy, lock, recover or replace the bridge contract");
   add_deposit_command(group);
   add_keygen_command(group);
   add_deploy_command(group);
-  add_propose_command(group, bridge::StatementKind::lock, "Write a lock for operator keys to sign");
-  add_propose_command(group, bridge::StatementKind::recovery,
-                      "Write a recovery, which cancels all checkpoints, installs the chain's present set and unlocks");
+  add_lock_proposal_command(group);
+  add_recovery_proposal_command(group);
+  add_move_proposal_command(group);
   add_sign_command(group);
   add_submit_command(group);
 }

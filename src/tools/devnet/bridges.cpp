@@ -22,6 +22,8 @@ constexpr Duration startup_timeout = 120s;
 constexpr const char* loopback_host = "127.0.0.1";
 constexpr uint64_t gas_balance_wei = UINT64_MAX;
 constexpr uint64_t wallet_balance_micro_usd = 1'000'000 * micro_usd_per_usd;
+// So few that a user who advances the EVM node's clock hardly waits.
+constexpr uint32_t max_dispute_blocks = 8;
 // Above the ids that a Feeder uses.
 constexpr uint64_t first_deposit_id = uint64_t{1} << 53;
 
@@ -154,13 +156,15 @@ Result<> deploy_contracts(const Devnet& devnet, const BridgeOptions& options, ev
   deployment.token =
       TUVALO_TRY(bridge::deploy_bytecode(sender, directory / "DevnetToken.hex")).contract_address.value();
   TUVALO_TRY(mint_tokens(sender, deployment.token, sender.get_address(), wallet_balance_micro_usd));
-  const bridge::ContractSettings settings{.token = deployment.token,
-                                          .first_deposit_id = first_deposit_id,
-                                          .dispute_s = options.dispute_s,
-                                          .handover_s = options.handover_s,
-                                          .lock_stake_bps = 3'000,
-                                          .limits = {1'000'000 * micro_usd_per_usd, 10'000'000 * micro_usd_per_usd},
-                                          .relay_fee_micro_usd = micro_usd_per_usd};
+  const bridge::ContractSettings settings{
+      .token = deployment.token,
+      .first_deposit_id = first_deposit_id,
+      .dispute_s = options.dispute_s,
+      .handover_s = options.handover_s,
+      .lock_stake_bps = 3'000,
+      .limits = {1'000'000 * micro_usd_per_usd, 10'000'000 * micro_usd_per_usd},
+      .relay_fee_micro_usd = micro_usd_per_usd,
+      .dispute_blocks = std::min(options.dispute_s * 3 / 4 + 1, max_dispute_blocks)};
   const execution::BridgeView view = TUVALO_TRY(fetch_view(devnet, {}));
   deployment.contract = TUVALO_TRY(bridge::deploy_bridge(sender, directory / "TuvaloBridge.hex", view, settings))
                             .contract_address.value();

@@ -4,6 +4,7 @@
 #include <boost/json.hpp>
 #include <charconv>
 #include <map>
+#include <thread>
 
 namespace tuvalo::evm {
 namespace {
@@ -11,6 +12,9 @@ namespace {
 namespace json = boost::json;
 
 constexpr size_t max_error_bytes = 300;
+// The wait after status 429 doubles from the first to the last.
+constexpr Duration min_backoff = 100ms;
+constexpr Duration max_backoff = 1600ms;
 
 const json::value& get_field(const json::value& object, std::string_view name) {
   static const json::value null_value;
@@ -29,37 +33,81 @@ Result<uint64_t> read_quantity(const json::value& value) {
   uint64_t number = 0;
   const auto [end, error] = std::from_chars(digits.begin(), digits.end(), number, 16);
   if (error != std::errc{} || end != digits.end())
-    return make_error("the EVM node's reply has 0x{:.80}, expected a 64-bit number", digits);
+    return make_error("the EVM node's reply has {:.80}, expected a 64-bit number", json::serialize(value));
   return number;
 }
 
 Result<Bytes> read_data(const json::value& value) { return parse_hex(TUVALO_TRY(read_digits(value))); }
 Result<Word> read_word(const json::value& value) { return parse_fixed_hex<32>(TUVALO_TRY(read_digits(value))); }
 
+Result<BlockHeader> read_header(const json::value& header, std::string_view block) {
+  if (header.is_null()) return make_error("the EVM node has no block {}", block);
+  return BlockHeader{TUVALO_TRY(read_quantity(get_field(header, "number"))),
+                     TUVALO_TRY(read_word(get_field(header, "hash"))),
+                     TUVALO_TRY(read_quantity(get_field(header, "timestamp"))),
+                     TUVALO_TRY(read_quantity(get_field(header, "baseFeePerGas"))),
+                     TUVALO_TRY(read_word(get_field(header, "parentHash")))};
+}
+
+Result<std::vector<Log>> read_logs(const json::value& entries, const Address& contract, uint64_t first_block,
+                                   uint64_t last_block) {
+  if (!entries.is_array()) return make_error("eth_getLogs returned no array");
+  std::map<std::pair<uint64_t, uint64_t>, Log> by_position;
+  for (const json::value& entry : entries.get_array()) {
+    if (get_field(entry, "removed") == true) continue;
+    const BlockId block{TUVALO_TRY(read_quantity(get_field(entry, "blockNumber"))),
+                        TUVALO_TRY(read_word(get_field(entry, "blockHash")))};
+    const json::value& topics = get_field(entry, "topics");
+    if (block.number < first_block || block.number > last_block || !topics.is_array() ||
+        !std::ranges::equal(TUVALO_TRY(read_data(get_field(entry, "address"))), contract))
+      return make_error("eth_getLogs returned a log that does not match the filter");
+    Log log{.data = TUVALO_TRY(read_data(get_field(entry, "data"))), .block = block};
+    for (const json::value& topic : topics.get_array()) log.topics.push_back(TUVALO_TRY(read_word(topic)));
+    by_position[{block.number, TUVALO_TRY(read_quantity(get_field(entry, "logIndex")))}] = std::move(log);
+  }
+  std::vector<Log> logs;
+  logs.reserve(by_position.size());
+  for (auto& [position, log] : by_position) {
+    if (!logs.empty() && logs.back().block.number == log.block.number && logs.back().block != log.block)
+      return make_error("eth_getLogs returned logs of two blocks with the number {}", log.block.number);
+    logs.push_back(std::move(log));
+  }
+  return logs;
+}
+
 }  // namespace
 
 std::string format_quantity(uint64_t value) { return fmt::format("{:#x}", value); }
+
+json::value select_block(const Word& hash) { return json::object{{"blockHash", format_data(hash)}}; }
 
 RpcClient::RpcClient(const net::Url& url, Duration timeout)
     : client_(fmt::format("{}://{}", url.is_https ? "https" : "http", net::to_string(url.address)),
               {.timeout = timeout}),
       target_(url.target.empty() ? "/" : url.target) {}
 
-Result<json::value> RpcClient::call_method(std::string_view method, json::array parameters) {
-  const json::object request{{"jsonrpc", "2.0"}, {"id", 1}, {"method", method}, {"params", std::move(parameters)}};
-  is_last_call_refused_ = false;
-  const Result<net::HttpResponse> response = client_.post(target_, json::serialize(request));
-  if (!response) {
-    const std::string& cause = response.error().message;
-    return make_error("{} failed: {}", method,
-                      target_ == "/" ? cause : boost::replace_all_copy(cause, target_, "/..."));
+std::string RpcClient::remove_credentials(std::string text) const {
+  for (const std::string& secret : {target_, target_.substr(0, target_.find('?'))}) {
+    if (secret.size() > 1) boost::replace_all(text, secret, "/...");
   }
+  return text;
+}
+
+Result<json::value> RpcClient::call_method(std::string_view method, json::array parameters) {
+  const std::string request = json::serialize(
+      json::object{{"jsonrpc", "2.0"}, {"id", 1}, {"method", method}, {"params", std::move(parameters)}});
+  Result<net::HttpResponse> response;
+  for (Duration backoff = min_backoff;; backoff *= 2) {
+    response = client_.post(target_, request);
+    is_rate_limited_ = response && response->status == 429;
+    if (!is_rate_limited_ || backoff > max_backoff) break;
+    std::this_thread::sleep_for(backoff);
+  }
+  if (!response) return make_error("{} failed: {}", method, remove_credentials(response.error().message));
   json::error_code error;
   json::value reply = json::parse(response->body, error);
-  if (const json::value& failure = get_field(reply, "error"); !failure.is_null()) {
-    is_last_call_refused_ = true;
-    return make_error("{} failed: {}", method, json::serialize(failure).substr(0, max_error_bytes));
-  }
+  if (const json::value& failure = get_field(reply, "error"); !failure.is_null())
+    return make_error("{} failed: {}", method, remove_credentials(json::serialize(failure)).substr(0, max_error_bytes));
   if (response->status != 200 || !reply.is_object() || !reply.get_object().contains("result"))
     return make_error("{} failed: the reply has status {} and no result", method, response->status);
   return std::move(reply.at("result"));
@@ -70,21 +118,30 @@ Result<uint64_t> RpcClient::fetch_quantity(std::string_view method, json::array 
 }
 
 Result<BlockHeader> RpcClient::fetch_block(std::string_view block) {
-  const json::value header = TUVALO_TRY(call_method("eth_getBlockByNumber", {block, false}));
-  if (header.is_null()) return make_error("the EVM node has no block {}", block);
-  return BlockHeader{TUVALO_TRY(read_quantity(get_field(header, "number"))),
-                     TUVALO_TRY(read_word(get_field(header, "hash"))),
-                     TUVALO_TRY(read_quantity(get_field(header, "timestamp"))),
-                     TUVALO_TRY(read_quantity(get_field(header, "baseFeePerGas")))};
+  return read_header(TUVALO_TRY(call_method("eth_getBlockByNumber", {block, false})), block);
 }
 
-Result<Bytes> RpcClient::call_contract(const Address& contract, ByteView data, std::string_view block) {
+Result<BlockHeader> RpcClient::fetch_block_by_hash(const Word& hash) {
+  const std::string block = format_data(hash);
+  const BlockHeader header =
+      TUVALO_TRY(read_header(TUVALO_TRY(call_method("eth_getBlockByHash", {block, false})), block));
+  if (header.hash == hash) return header;
+  return make_error("the EVM node returned block {}, expected {}", format_data(header.hash), block);
+}
+
+Result<Bytes> RpcClient::call_contract(const Address& contract, ByteView data, const json::value& block) {
   const json::object call{{"to", format_data(contract)}, {"data", format_data(data)}};
   return read_data(TUVALO_TRY(call_method("eth_call", {call, block})));
 }
 
-Result<uint64_t> RpcClient::fetch_nonce(const Address& account, std::string_view block) {
+Result<uint64_t> RpcClient::fetch_nonce(const Address& account, const json::value& block) {
   return fetch_quantity("eth_getTransactionCount", {format_data(account), block});
+}
+
+Result<uint64_t> RpcClient::fetch_balance(const Address& account) {
+  const json::value balance = TUVALO_TRY(call_method("eth_getBalance", {format_data(account), "latest"}));
+  if (TUVALO_TRY(read_digits(balance)).size() > 2 * sizeof(uint64_t)) return UINT64_MAX;
+  return read_quantity(balance);
 }
 
 Result<uint64_t> RpcClient::estimate_gas(const Address& sender, const Call& call) {
@@ -99,24 +156,16 @@ Result<std::vector<Log>> RpcClient::fetch_logs(const Address& contract, uint64_t
   parameters.emplace_back(json::object{{"address", format_data(contract)},
                                        {"fromBlock", format_quantity(first_block)},
                                        {"toBlock", format_quantity(last_block)}});
+  return read_logs(TUVALO_TRY(call_method("eth_getLogs", std::move(parameters))), contract, first_block, last_block);
+}
+
+Result<std::vector<Log>> RpcClient::fetch_block_logs(const Address& contract, const BlockId& block) {
+  json::array parameters;
+  parameters.emplace_back(json::object{{"address", format_data(contract)}, {"blockHash", format_data(block.hash)}});
   const json::value entries = TUVALO_TRY(call_method("eth_getLogs", std::move(parameters)));
-  if (!entries.is_array()) return make_error("eth_getLogs returned no array");
-  std::map<std::pair<uint64_t, uint64_t>, Log> by_position;
-  for (const json::value& entry : entries.get_array()) {
-    if (get_field(entry, "removed") == true) continue;
-    const uint64_t block_number = TUVALO_TRY(read_quantity(get_field(entry, "blockNumber")));
-    const json::value& topics = get_field(entry, "topics");
-    if (block_number < first_block || block_number > last_block || !topics.is_array() ||
-        !std::ranges::equal(TUVALO_TRY(read_data(get_field(entry, "address"))), contract))
-      return make_error("eth_getLogs returned a log that does not match the filter");
-    Log log{.data = TUVALO_TRY(read_data(get_field(entry, "data")))};
-    for (const json::value& topic : topics.get_array()) log.topics.push_back(TUVALO_TRY(read_word(topic)));
-    by_position[{block_number, TUVALO_TRY(read_quantity(get_field(entry, "logIndex")))}] = std::move(log);
-  }
-  std::vector<Log> logs;
-  logs.reserve(by_position.size());
-  for (auto& [position, log] : by_position) logs.push_back(std::move(log));
-  return logs;
+  std::vector<Log> logs = TUVALO_TRY(read_logs(entries, contract, block.number, block.number));
+  if (logs.empty() || logs.back().block == block) return logs;
+  return make_error("eth_getLogs returned a log of another block than {}", format_data(block.hash));
 }
 
 Result<std::optional<Receipt>> RpcClient::fetch_receipt(const Word& transaction_hash) {
