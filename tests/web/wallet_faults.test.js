@@ -56,6 +56,21 @@ async function sendWithdrawal(page, amount, destination) {
   await clickButton(page, "Withdraw");
 }
 
+test("B38: a smaller allowance is set to zero before the next approval, as USDT requires", async () => {
+  const { page, wallet } = await openFundedWallet();
+  const approvedAmounts = [];
+  wallet.overrides.eth_sendTransaction = (run, request) => {
+    if (!isDeposit(request)) approvedAmounts.push(BigInt(`0x${request.params[0].data.slice(-64)}`));
+    const isFirstDeposit = isDeposit(request) && approvedAmounts.length === 1;
+    return isFirstDeposit ? Promise.reject({ code: 4001, message: "User rejected the request." }) : run();
+  };
+  await sendDeposit(page, "100");
+  await waitForText(page, "deposit-message", "declined");
+  await sendDeposit(page, "200");
+  await waitForText(page, "transfer-list", "Credited");
+  assert.deepEqual(approvedAmounts, [100_000_000n, 0n, 200_000_000n]);
+});
+
 test("W26: the credit of a repeated deposit does not go to an earlier one that the wallet dropped", async () => {
   const { page, wallet } = await openFundedWallet();
   overrideDeposit(wallet, () => unknownHash);

@@ -77,12 +77,20 @@ export class BridgeContract {
       throw new Error("The bridge is locked, and takes no deposits for now.");
     const token = { address: await this.readToken(client), abi: viem.erc20Abi };
     const spender = this.contract.address;
-    if ((await client.readContract({ ...token, functionName: "allowance", args: [account, spender] })) < amount) {
-      report("Step 1 of 2: in your wallet, allow the bridge to take this amount.");
-      await confirmTransaction(
+    const approve = (value: bigint): Promise<void> =>
+      confirmTransaction(
         client,
-        client.writeContract({ ...token, account, functionName: "approve", args: [spender, amount] }),
+        client.writeContract({ ...token, account, functionName: "approve", args: [spender, value] }),
       );
+    const allowance = await client.readContract({ ...token, functionName: "allowance", args: [account, spender] });
+    if (allowance < amount) {
+      // USDT refuses to change an allowance unless the old or the new one is zero.
+      if (allowance > 0n) {
+        report("In your wallet, cancel the smaller amount that you allowed the bridge to take earlier.");
+        await approve(0n);
+      }
+      report("Step 1 of 2: in your wallet, allow the bridge to take this amount.");
+      await approve(amount);
     }
     const args = [formatAccountId(session.keys.accountId), amount] as const;
     const { request } = await client.simulateContract({ ...this.contract, account, functionName: "deposit", args });
