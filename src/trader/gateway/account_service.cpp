@@ -497,6 +497,9 @@ void AccountService::resolve_saved_action(const client::OrderRef& order,
 
 void AccountService::on_dropped(const client::OrderRef& order) {
   handle_in_order([this, order] {
+    // The client knows only the gaps of this run.
+    if (store_.may_have_missed_outcome(order.id))
+      return resolve_unknown_action(order, client::UnknownCause::history_unavailable);
     apply(ActionExpired{order.id, true, get_time_us()});
     const auto found = waiters_.find(order.tag);
     if (found == waiters_.end() || !found->second.admission_refusal) return resolve_action(order, Progress::dropped);
@@ -505,14 +508,16 @@ void AccountService::on_dropped(const client::OrderRef& order) {
 }
 
 void AccountService::on_unknown(const client::OrderRef& order, client::UnknownCause cause) {
-  handle_in_order([this, order, cause] {
-    // An upgraded gateway resumes the action from the journal.
-    if (cause != client::UnknownCause::unsupported_protocol_version) {
-      apply(ActionExpired{order.id, false, get_time_us()});
-      if (store_.needs_reload()) invalidate_account();
-    }
-    resolve_action(order, make_api_error(ErrorCode::outcome_unknown, "Execution status unknown: {}.", get_name(cause)));
-  });
+  handle_in_order([this, order, cause] { resolve_unknown_action(order, cause); });
+}
+
+void AccountService::resolve_unknown_action(const client::OrderRef& order, client::UnknownCause cause) {
+  // An upgraded gateway resumes the action from the journal.
+  if (cause != client::UnknownCause::unsupported_protocol_version) {
+    apply(ActionExpired{order.id, false, get_time_us()});
+    if (store_.needs_reload()) invalidate_account();
+  }
+  resolve_action(order, make_api_error(ErrorCode::outcome_unknown, "Execution status unknown: {}.", get_name(cause)));
 }
 
 void AccountService::resolve_action(const client::OrderRef& order, const ApiResult<Progress>& progress) {

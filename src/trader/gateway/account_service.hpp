@@ -237,6 +237,7 @@ class AccountService final : private AccountListener {
   void handle_in_order(Task handle, protocol::MarketId market = 0, protocol::Height height = {});
   void release_held_events(protocol::Height max_height = protocol::Height(UINT64_MAX));
   void apply_update(UpdateSaved record);
+  void resolve_unknown_action(const client::OrderRef& order, client::UnknownCause cause);
   void resolve_saved_action(const client::OrderRef& order, const std::optional<protocol::Refusal>& refusal);
   tl::unexpected<ApiError> make_timeout_error() const;
   void apply(const Record& record);

@@ -46,8 +46,10 @@ storage::JournalReader make_decrypting_reader(const storage::JournalReader& read
 }
 
 Error make_damaged_journal_error(std::string_view cause, const storage::Path& directory) {
-  return {fmt::format("{}; restore {} from a backup, or move it away to start without its history", cause,
-                      directory.string())};
+  return {
+      fmt::format("{}; unless the disk is full or unreadable, restore {} from a backup, or move it away to start "
+                  "without its history",
+                  cause, directory.string())};
 }
 
 storage::JournalReader Journal::add_decryption(const storage::JournalReader& reader) const {

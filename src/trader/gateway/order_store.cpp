@@ -625,7 +625,7 @@ void OrderStore::encode_to(Encoder& encoder) const {
                 has_forgotten_names_, min_note_id_, last_note_id_, has_added_earlier_history_gap_, evicted_rows_,
                 misdated_orders_);
   actions_.encode_bundles(encoder);
-  encoder.write(acknowledged_batch_count_, batch_id_sum_, unknown_attachments_);
+  encoder.write(acknowledged_batch_count_, batch_id_sum_, unknown_attachments_, missed_height_, missed_sequence_);
 }
 
 void OrderStore::decode_from(Decoder& decoder) {
@@ -660,7 +660,7 @@ void OrderStore::decode_from(Decoder& decoder) {
   }
   if (decoder.get_format_version() >= 5) actions_.decode_bundles(decoder);
   if (decoder.get_format_version() >= 6) decoder.read(acknowledged_batch_count_, batch_id_sum_);
-  if (decoder.get_format_version() >= 7) decoder.read(unknown_attachments_);
+  if (decoder.get_format_version() >= 7) decoder.read(unknown_attachments_, missed_height_, missed_sequence_);
   build_indexes();
 }
 

@@ -473,6 +473,8 @@ class OrderStore {
   bool is_skipped_id(LocalOrderId id) const;
   // Whether only a release up to 0.4.0 can have given out `id`, in records that this journal lacks.
   bool is_lost_trade_id(uint64_t id) const;
+  // Whether the outcome of the pending action `id` can be in updates that the journal has missed.
+  bool may_have_missed_outcome(const protocol::OrderId& id) const;
   // Whether an action with the chain id of `order` can affect no other order.
   bool is_owner_of_chain_id(const Order& order) const;
   // Whether a cancel of an earlier order with this chain id could cancel one that is sent at `height`.
@@ -600,6 +602,9 @@ class OrderStore {
   uint64_t acknowledged_batch_count_ = 0;
   uint64_t batch_id_sum_ = 0;  // Of the archived batches, modulo 2^64.
   std::map<protocol::MarketId, MissingRows> unknown_attachments_;
+  // The height of the last UpdatesMissed, and the sequence of the last action before that record.
+  protocol::Height missed_height_;
+  uint64_t missed_sequence_ = 0;
 
   std::set<LocalOrderId> unended_ids_;
   boost::unordered_flat_map<std::string, LocalOrderId> ids_by_name_;

@@ -1,5 +1,6 @@
 // The records that stand in for updates which the gateway never received.
 #include "gateway/order_store.hpp"
+#include "protocol/limits.hpp"
 
 namespace tuvalo::gateway {
 namespace {
@@ -81,7 +82,15 @@ void HistoryRecovered::OrderFills::set_last_fill(const Note& note) {
   last_maker_price = note.fill_type == FillType::maker ? std::optional(note.price) : std::nullopt;
 }
 
+bool OrderStore::may_have_missed_outcome(const OrderId& id) const {
+  const PendingAction* action = actions_.find_action(id);
+  return action != nullptr && action->sequence <= missed_sequence_ &&
+         action->expiry_height <= missed_height_ + max_expiry_blocks;
+}
+
 void OrderStore::apply_record(const UpdatesMissed& record) {
+  missed_height_ = std::max(missed_height_, record.height);
+  missed_sequence_ = actions_.get_last_sequence();
   // Even after a clean stop, the journal may be a backup, or another gateway may have sent orders.
   if (lost_orders_ == LostOrders::resolved) first_lost_id_ = get_next_order_id();
   if (lost_orders_ != LostOrders::unprovable) lost_after_height_ = get_delivered_height().value_or(Height());

@@ -191,6 +191,17 @@ TEST_F(OutageTest, TheNameOfAnEvictedOrderOfUnknownAcceptanceStaysUncertain) {
   EXPECT_FALSE(store.is_uncertain_name("dropped"));
 }
 
+TEST_F(OutageTest, ARestartRemembersThatAPendingActionMayHaveExecutedInAGap) {
+  send(1);
+  EXPECT_FALSE(store.may_have_missed_outcome(make_action_id(1)));
+  store.apply(UpdatesMissed{++height});
+  send(2);
+  save({});
+  store = OrderStore::decode_checkpoint(store.encode_checkpoint()).value();
+  EXPECT_TRUE(store.may_have_missed_outcome(make_action_id(1)));
+  EXPECT_FALSE(store.may_have_missed_outcome(make_action_id(2)));
+}
+
 TEST_F(OutageTest, AnArchivedOrderIsNotMissingAfterAGap) {
   open(1);
   save({make_fill(1, 1'000, 10, 0)});
