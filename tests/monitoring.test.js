@@ -63,6 +63,26 @@ test("running nodes export every metric and label value that the alerts and the 
   assert.match(await fetchMetrics(nodes.observers[0]), /^tuvalo_finalized_age_seconds /m);
 });
 
+test("the start time of each kind of node is constant", async () => {
+  for (const node of [nodes.validators[0], nodes.observers[0]]) {
+    const first = await fetchMetrics(node);
+    const readValue = (metrics, name) => Number(new RegExp(`^tuvalo_${name} (\\S+)`, "m").exec(metrics)[1]);
+    const later = await waitUntil("the metrics are of a later height", async () => {
+      const metrics = await fetchMetrics(node);
+      return readValue(metrics, "finalized_height") > readValue(first, "finalized_height") && metrics;
+    });
+    assert.ok(readValue(first, "start_time_seconds") > 0);
+    assert.equal(readValue(later, "start_time_seconds"), readValue(first, "start_time_seconds"));
+  }
+});
+
+test("only the operator listener exports the verification capacity, which shows bundle counts", async () => {
+  assert.match(await fetchMetrics(nodes.validators[0]), /^tuvalo_verification_capacity [1-9]/m);
+  const publicMetrics = await (await fetch(`${nodes.validators[0].http_url}/metrics`)).text();
+  assert.match(publicMetrics, /^tuvalo_checked_orders_total /m);
+  assert.doesNotMatch(publicMetrics, /verification_capacity/);
+});
+
 test("status tells a healthy, a degraded and a halted chain apart", async () => {
   const table = await waitForStatus(0);
   assert.match(table, /health +healthy/);

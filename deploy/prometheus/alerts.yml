@@ -9,6 +9,13 @@ groups:
         annotations:
           summary: The node does not answer. Read its log.
 
+      # In a crash loop, each failed scrape resets the `for` of the other rules, and each successful one that of TuvaloNodeDown.
+      - alert: TuvaloNodeRestarting
+        expr: changes(tuvalo_start_time_seconds[10m]) >= 3
+        labels: { severity: critical }
+        annotations:
+          summary: The node has restarted three times or more in 10 minutes. Read its log and the kernel's.
+
       - alert: TuvaloNoFinality
         expr: tuvalo_finalized_age_seconds{job="tuvalo-validator"} > 5
         for: 10s

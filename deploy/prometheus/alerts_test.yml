@@ -20,6 +20,20 @@ tests:
 
   - interval: 5s
     input_series:
+      - series: tuvalo_start_time_seconds{job="tuvalo-validator",instance="healthy"}
+        values: 1 stale _ 14 14 stale 28x6
+      - series: tuvalo_start_time_seconds{job="tuvalo-validator",instance="failing"}
+        values: 1 stale 9 stale 17 stale 29 stale 37 stale 49 stale
+    alert_rule_test:
+      - alertname: TuvaloNodeRestarting
+        eval_time: 55s
+        exp_alerts:
+          - exp_labels: { job: tuvalo-validator, instance: failing, severity: critical }
+            exp_annotations:
+              summary: The node has restarted three times or more in 10 minutes. Read its log and the kernel's.
+
+  - interval: 5s
+    input_series:
       - series: tuvalo_finalized_age_seconds{job="tuvalo-validator",instance="healthy"}
         values: 0.05x120
       - series: tuvalo_finalized_age_seconds{job="tuvalo-validator",instance="failing"}

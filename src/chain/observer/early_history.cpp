@@ -2,16 +2,61 @@
 
 #include <spdlog/spdlog.h>
 
+#include "segments/result_verification.hpp"
+
 namespace tuvalo::observer {
 
-StorageResult<bool> store_early_results(Archive& archive, segments::SegmentReader& reader) {
-  const std::optional<protocol::Height> height = archive.get_next_early_height();
-  if (!height) return false;
-  const auto results = TUVALO_TRY(reader.read_results(*height));
+using protocol::Height;
+
+EarlyHistory::EarlyHistory(protocol::CommitteePtr genesis_committee, Archive& archive,
+                           std::vector<segments::SegmentArchive> segment_archives,
+                           std::vector<api::ApiClient> upstreams, WorkerPool& pool)
+    : genesis_committee_(std::move(genesis_committee)),
+      archive_(archive),
+      pool_(pool),
+      reader_(genesis_committee_, archive.get_results(), std::move(segment_archives), pool),
+      upstreams_(std::move(upstreams)),
+      last_errors_(upstreams_.size()) {}
+
+// The archive holds the proof of every epoch up to its checkpoint's.
+Result<std::vector<api::PublishedResult>> EarlyHistory::fetch_verified_results(api::ApiClient& upstream, Height first) {
+  const uint64_t count = std::min<uint64_t>((archive_.get_progress().first_height - first).value, api::max_range_count);
+  std::vector<api::PublishedResult> results = TUVALO_TRY(upstream.get_results(first, count));
+  if (results.empty()) return make_error("it lacks that height");
+  segments::Committees committees{{protocol::Epoch(0), genesis_committee_}};
   for (const api::PublishedResult& result : results) {
-    TUVALO_TRY(archive.append_early_result({result, api::build_output_tree(result.outputs)}));
-    if (archive.get_next_early_height()) continue;
-    spdlog::info("the archives have supplied all heights up to {}", result.block->height);
+    const protocol::Epoch epoch = result.certificate.header.epoch;
+    if (committees.contains(epoch)) continue;
+    const protocol::EpochProof proof = TUVALO_TRY(archive_.get_results().get_epoch_proof(epoch));
+    committees.emplace(epoch, TUVALO_TRY(protocol::Committee::create(genesis_committee_->get_chain_id(), proof.info)));
+  }
+  TUVALO_TRY(segments::verify_results(results, committees, pool_));
+  return results;
+}
+
+std::vector<api::PublishedResult> EarlyHistory::fetch_from_next_upstream(Height first) {
+  if (upstreams_.empty()) return {};
+  api::ApiClient& upstream = upstreams_[upstream_index_];
+  Result<std::vector<api::PublishedResult>> results = fetch_verified_results(upstream, first);
+  if (results) return std::move(*results);
+  if (const std::string& message = results.error().message;
+      std::exchange(last_errors_[upstream_index_], message) != message) {
+    spdlog::warn("no archive has height {}, and upstream {} failed: {}", first, upstream.get_url(), message);
+  }
+  upstream_index_ = (upstream_index_ + 1) % upstreams_.size();
+  return {};
+}
+
+StorageResult<bool> EarlyHistory::store_next_results() {
+  const std::optional<Height> height = archive_.get_next_early_height();
+  if (!height) return false;
+  std::span<const api::PublishedResult> results = TUVALO_TRY(reader_.read_results(*height));
+  std::vector<api::PublishedResult> fetched;
+  if (results.empty()) results = fetched = fetch_from_next_upstream(*height);
+  for (const api::PublishedResult& result : results) {
+    TUVALO_TRY(archive_.append_early_result({result, api::build_output_tree(result.outputs)}));
+    if (archive_.get_next_early_height()) continue;
+    spdlog::info("the backfill has stored all heights up to {}", result.block->height);
     break;
   }
   return !results.empty();

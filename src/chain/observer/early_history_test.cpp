@@ -1,6 +1,10 @@
 #include <gmock/gmock.h>
 
+#include <boost/json.hpp>
+
 #include "api/range_endpoints.hpp"
+#include "net/system_clock.hpp"
+#include "observer/explorer_api.hpp"
 #include "observer/observer_testing.hpp"
 #include "segments/archive_check.hpp"
 #include "segments/segments_testing.hpp"
@@ -36,10 +40,13 @@ class PrunedChainTest : public testing::Test {
     return replies;
   }
 
+  EarlyHistory make_early_history(TestObserver& observer, std::vector<api::ApiClient> upstreams = {}) {
+    return {segments::get_genesis_committee(chain_), *observer.archive, segments::open_archives(settings_.archives),
+            std::move(upstreams), chain_.pool};
+  }
+
   bool store_early_segment(TestObserver& observer) {
-    segments::SegmentReader reader(segments::get_genesis_committee(chain_), observer.archive->get_results(),
-                                   segments::open_archives(settings_.archives), chain_.pool);
-    return require_value(store_early_results(*observer.archive, reader));
+    return require_value(make_early_history(observer).store_next_results());
   }
 
   api::TestAccount account_{1};
@@ -93,6 +100,57 @@ TEST_F(PrunedChainTest, AnObserverServesTheHeadFirstAndFillsInAcrossRestarts) {
   while (require_value(observer.archive->extend_indexes())) continue;
   const auto outputs = require_value(observer.archive->get_results().get_outputs(Height(5))).outputs;
   EXPECT_EQ(observer.archive->find_address(outputs[0].address).value().height, Height(5));
+}
+
+TEST_F(PrunedChainTest, AnObserverFetchesTheHeightsAfterItsArchivesFromAnHonestUpstream) {
+  TestObserver observer(chain_.genesis, {api::connect_directly(*full_.api)}, settings_);
+  observer.poll_upstream(2);
+  using Results = std::vector<api::PublishedResult>;
+  const auto make_altering_client = [&](std::function<void(Results&)> alter) {
+    return api::connect_directly(chain_.api, "http://altering", api::make_filter("/v1/raw/results", std::move(alter)));
+  };
+  EarlyHistory history = make_early_history(
+      observer, {make_unreachable_client(),
+                 make_altering_client([](Results& results) { results[5].certificate.signatures.pop_back(); }),
+                 make_altering_client([](Results& results) { results[5].outputs[0].sealed_note[0] ^= 1; }),
+                 api::connect_directly(chain_.api)});
+  while (require_value(history.store_next_results())) continue;
+  EXPECT_FALSE(require_value(history.store_next_results()));
+  EXPECT_FALSE(require_value(history.store_next_results()));
+  EXPECT_EQ(observer.archive->get_next_early_height(), Height(3072));
+
+  while (require_value(history.store_next_results())) continue;
+  EXPECT_EQ(read_served_history(observer), read_served_history(full_));
+}
+
+TEST_F(PrunedChainTest, TheExplorerListsMarketStatesFromBeforeTheCheckpointOnceTheyAreBackfilled) {
+  constexpr auto paused = protocol::MarketState::paused;
+  chain_.add_block({.market_changes = {{0, {}}, {1, {}}}, .market_states = {{0, paused}}});
+  chain_.add_block();
+  full_.poll_upstream(1);
+  TestObserver observer(chain_.genesis, {api::connect_directly(*full_.api)}, settings_);
+  observer.poll_upstream(2);
+  ASSERT_EQ(observer.archive->get_progress().first_height, chain_.get_height());
+  chain_.add_block({.market_changes = {{0, {}}, {1, {}}}, .market_states = {{1, paused}}});
+  full_.poll_upstream(1);
+  observer.poll_upstream(1);
+
+  const net::SystemClock clock;
+  UpstreamProbe probe({}, chain_.pool, clock);
+  const api::PublicApiSources sources{chain_.genesis, observer.archive->get_results(), observer.archive->get_log(),
+                                      [&] { return api::ChainTip{observer.get_height()}; }, chain_.pool};
+  add_explorer_routes(*observer.api, sources, *observer.archive, probe);
+  const auto read_state = [&](size_t market) {
+    const net::HttpResponse response = observer.api->answer_request(api::make_request("GET", "/v1/explorer/markets"));
+    return boost::json::value_to<std::string>(boost::json::parse(response.body).at("markets").at(market).at("state"));
+  };
+  EXPECT_EQ(read_state(0), "unknown");
+  EXPECT_EQ(read_state(1), "paused");
+
+  EarlyHistory history = make_early_history(observer, {api::connect_directly(chain_.api)});
+  while (require_value(history.store_next_results())) continue;
+  EXPECT_EQ(read_state(0), "paused");
+  EXPECT_EQ(read_state(1), "paused");
 }
 
 TEST_F(PrunedChainTest, AnObserverRepairsAPrunedHeightFromAnArchive) {

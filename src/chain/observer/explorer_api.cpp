@@ -2,6 +2,7 @@
 
 #include <boost/json.hpp>
 #include <mutex>
+#include <set>
 
 #include "api/range_endpoints.hpp"
 #include "exchange/decimal.hpp"
@@ -156,26 +157,27 @@ JsonResult list_validator_states(const PublicApiSources& sources, UpstreamProbe&
 // A block lists only the prices that it set. Each block is read once, however many pages are open. Thread-safe.
 class MarketTracker {
  public:
-  MarketTracker(const protocol::Genesis& genesis, const Archive& archive) : archive_(archive), markets_(genesis) {}
+  MarketTracker(const protocol::Genesis& genesis, const Archive& archive) : genesis_(genesis), archive_(archive) {}
 
   JsonResult list_markets(const PublicApiSources& sources) {
     const std::lock_guard lock(mutex_);
+    reset_if_history_changed();
     const Height tip_height = sources.get_tip().finalized_height;
     TUVALO_TRY(update_markets(tip_height));
     TUVALO_TRY(scan_blocks(sources, tip_height, /*has_all_markets=*/true));
-    const Progress progress = archive_.get_progress();
-    const uint64_t time_ms = progress.last_block->time_ms;
+    const uint64_t time_ms = archive_.get_progress().last_block->time_ms;
     // No price that the scan has not found is newer than this block.
-    const auto boundary = sources.results.get_certificate(std::max(get_last_unread_height(), progress.first_height));
+    const auto boundary = sources.results.get_certificate(std::max(get_last_unread_height(), first_height_));
     const uint64_t boundary_time_ms = boundary ? boundary->header.time_ms : 0;
     json::array markets;
     for (const auto& [id, market] : markets_.get_markets()) {
       const auto entry = entries_.find(id);
       const uint64_t price_time_ms = std::max(entry != entries_.end() ? entry->second.time_ms : 0, boundary_time_ms);
+      const bool is_state_known = first_height_ == Height(1) || markets_with_state_change_.contains(id);
       markets.emplace_back(
           json::object{{"market", id},
                        {"name", market.parameters.name},
-                       {"state", get_name(market.state)},
+                       {"state", is_state_known ? get_name(market.state) : "unknown"},
                        {"is_price_stale", price_time_ms + market.parameters.oracle_max_age_ms < time_ms},
                        {"tick", exchange::format_multiple(1, market.parameters.tick)},
                        {"lot", exchange::format_multiple(1, market.parameters.lot)}});
@@ -185,6 +187,7 @@ class MarketTracker {
 
   JsonResult list_prices(const PublicApiSources& sources) {
     const std::lock_guard lock(mutex_);
+    reset_if_history_changed();
     const Height tip_height = sources.get_tip().finalized_height;
     // A failed update only leaves later markets without a name.
     TUVALO_TRY(scan_blocks(sources, tip_height, update_markets(tip_height).has_value()));
@@ -208,10 +211,23 @@ class MarketTracker {
     uint64_t time_ms = 0;
   };
 
+  // A backfill adds heights below those that were read, and markets' results must be applied in ascending order.
+  void reset_if_history_changed() {
+    const Height first_height = archive_.get_progress().first_height;
+    if (std::exchange(first_height_, first_height) == first_height) return;
+    markets_ = api::MarketDirectory(genesis_);
+    markets_with_state_change_.clear();
+    tip_height_ = first_height - 1;
+    unread_ranges_.clear();
+  }
+
   Result<void, api::HttpError> update_markets(Height tip_height) {
     for (;;) {
       const auto results = TUVALO_TRY(archive_.prove_market_results(markets_.get_height(), tip_height));
-      for (const auto& [proof, public_result] : results) markets_.apply_result(proof.header.height, public_result);
+      for (const auto& [proof, public_result] : results) {
+        markets_.apply_result(proof.header.height, public_result);
+        for (const auto& change : public_result.market_states) markets_with_state_change_.insert(change.market);
+      }
       if (results.size() < api::max_market_result_count) return {};
     }
   }
@@ -225,11 +241,10 @@ class MarketTracker {
 
   // Reads a bounded number of unread blocks, newest first, until every market's last price is known.
   Result<void, api::HttpError> scan_blocks(const PublicApiSources& sources, Height tip_height, bool has_all_markets) {
-    const Height first_stored_height = archive_.get_progress().first_height;
     // An observer that started from a checkpoint lacks earlier listings.
-    has_all_markets &= first_stored_height == Height(1);
-    if (const Height first = std::max(tip_height_ + 1, first_stored_height); first <= tip_height) {
-      unread_ranges_.emplace_back(first, tip_height);
+    has_all_markets &= first_height_ == Height(1);
+    if (tip_height_ < tip_height) {
+      unread_ranges_.emplace_back(tip_height_ + 1, tip_height);
       tip_height_ = tip_height;
     }
     const protocol::Hash empty_hash = protocol::compute_hash(protocol::PublicResult());
@@ -255,9 +270,12 @@ class MarketTracker {
     return {};
   }
 
+  const protocol::Genesis& genesis_;
   const Archive& archive_;
   std::mutex mutex_;
+  Height first_height_;  // the archive's, for which the members below hold; 0 before the first request
   api::MarketDirectory markets_;
+  std::set<protocol::MarketId> markets_with_state_change_;
   Height tip_height_;
   std::vector<std::pair<Height, Height>> unread_ranges_;  // inclusive and ascending, up to `tip_height_`
   std::map<protocol::MarketId, Entry> entries_;

@@ -118,8 +118,9 @@ Result<std::unique_ptr<Observer>> Observer::start(ObserverConfig config, net::Ru
   self.follower_.emplace(self.config_, committee, create_upstream_clients(self.config_), *self.archive_, follower_pool,
                          create_client, segments::open_archives(self.config_.archives));
   if (!self.config_.archives.empty() && self.config_.start_height == Height(1)) {
-    self.early_reader_.emplace(committee, self.archive_->get_results(), segments::open_archives(self.config_.archives),
-                               runtime.create_pool("backfilling", thread_count, net::Priority::normal));
+    self.early_history_.emplace(committee, *self.archive_, segments::open_archives(self.config_.archives),
+                                create_upstream_clients(self.config_),
+                                runtime.create_pool("backfilling", thread_count, net::Priority::normal));
   }
   self.repairer_.emplace(self.config_, create_upstream_clients(self.config_), *self.archive_,
                          self.follower_->get_counters());
@@ -161,8 +162,8 @@ void Observer::repair_archive(net::Loop& loop) {
 // The follower repairs a damaged result, so reading one is only retried.
 void Observer::extend_indexes(net::Loop& loop) {
   StorageResult<bool> has_more = archive_->extend_indexes();
-  if (has_more && early_reader_ && clock_.get_now() >= early_retry_time_) {
-    const StorageResult<bool> has_stored = store_early_results(*archive_, *early_reader_);
+  if (has_more && early_history_ && clock_.get_now() >= early_retry_time_) {
+    const StorageResult<bool> has_stored = early_history_->store_next_results();
     if (!has_stored.value_or(false)) early_retry_time_ = clock_.get_now() + early_retry_interval;
     has_more = has_stored.map([&](bool is_advanced) { return is_advanced || *has_more; });
   }
@@ -235,7 +236,7 @@ net::HttpResponse Observer::get_status(bool is_health_check) const {
                                           {"supported_protocol_version", protocol::get_supported_version()},
                                           {"history_start_height", start_height},
                                           {"first_height", first_height},
-                                          {"is_backfilling", early_reader_ && first_height > 1},
+                                          {"is_backfilling", early_history_ && first_height > 1},
                                           {"has_damaged_results", has_damaged_results},
                                           {"has_damaged_index", has_damaged_index}},
                                          is_health_check && !is_healthy ? 503 : 200);
@@ -245,6 +246,7 @@ net::HttpResponse Observer::get_metrics() const {
   const api::ChainTip tip = get_tip();
   const FollowerCounters& counters = follower_->get_counters();
   const std::vector<prometheus::MetricFamily> families{
+      make_metric("start_time_seconds", "The Unix time at which this process started.", start_wall_time_ms_ / 1000.0),
       make_metric("finalized_height", "The height of the newest verified block.", tip.finalized_height.value),
       make_metric("finalized_age_seconds", "The age of the newest verified block.", tip.age_ms / 1000.0),
       make_metric("observer_caught_up", "1 if the observer is level with its upstream.", counters.is_caught_up),

@@ -41,6 +41,7 @@ class Observer {
   const ObserverConfig config_;
   const Clock& clock_;
   const Instant started_at_;
+  const uint64_t start_wall_time_ms_ = clock_.get_wall_time_ms();
   net::Loop& loop_;
   WorkerPool& segment_pool_;
   std::atomic<size_t> pending_segment_count_ = 0;
@@ -51,7 +52,7 @@ class Observer {
                                             api::read_boot_id()};
   std::optional<Follower> follower_;
   std::optional<Repairer> repairer_;
-  std::optional<segments::SegmentReader> early_reader_;  // absent unless heights below a checkpoint are expected
+  std::optional<EarlyHistory> early_history_;  // absent unless heights below a checkpoint are expected
   Instant early_retry_time_{};
   api::DiskForecast disk_forecast_{config_.data_directory, "an observer keeps all history, so give it a larger disk"};
   std::optional<UpstreamProbe> probe_;

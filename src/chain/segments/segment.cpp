@@ -7,6 +7,7 @@
 
 #include "api/range_endpoints.hpp"
 #include "protocol/signature_checker.hpp"
+#include "segments/result_verification.hpp"
 #include "storage/format.hpp"
 #include "util/assert.hpp"
 
@@ -16,8 +17,6 @@ namespace {
 using protocol::Epoch;
 using protocol::Height;
 using storage::ErrorKind;
-
-constexpr size_t heights_per_task = 64;
 
 // Finds the last height of a segment. Its constants are part of the format.
 class SegmentBoundary {
@@ -176,26 +175,7 @@ Result<Committees> verify_segment(const Segment& segment, protocol::CommitteePtr
     committee = TUVALO_TRY(protocol::verify_epoch_proof(*committee, proof, proof_checker));
     committees.emplace(committee->get_epoch(), committee);
   }
-  const auto verify_range = [&](std::span<const api::PublishedResult> results) -> Result<> {
-    protocol::SignatureChecker checker;
-    for (const api::PublishedResult& result : results) {
-      const auto& [header, signatures] = result.certificate;
-      const auto found = committees.find(header.epoch);
-      if (found == committees.end()) return make_error("it lacks the proof of epoch {}", header.epoch);
-      const Result<> checked = checker.check(*found->second, result.certificate.get_statement(), signatures,
-                                             protocol::Threshold::one_honest);
-      if (!checked)
-        return make_error("the certificate of height {} is invalid: {}", header.height, checked.error().message);
-      TUVALO_TRY(api::check_published_result(result, api::build_output_tree(result.outputs)));
-    }
-    return {};
-  };
-  std::vector<Result<>> outcomes((segment.results.size() + heights_per_task - 1) / heights_per_task);
-  pool.run_for_each(outcomes.size(), 1, [&](size_t task) {
-    const auto rest = std::span(segment.results).subspan(task * heights_per_task);
-    outcomes[task] = verify_range(rest.first(std::min(heights_per_task, rest.size())));
-  });
-  for (Result<>& outcome : outcomes) TUVALO_TRY(outcome);
+  TUVALO_TRY(verify_results(segment.results, committees, pool));
   return committees;
 }
 

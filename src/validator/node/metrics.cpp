@@ -22,6 +22,8 @@ constexpr std::array stage_names{"cutoff",    "payload",  "log_sync",  "witnesse
                                  "consensus", "verdicts", "execution", "certificate", "core_delay"};
 static_assert(stage_names.size() == static_cast<size_t>(Stage::core_delay) + 1);
 
+const auto process_start_time = std::chrono::system_clock::now();
+
 }  // namespace
 
 const char* get_name(Stage stage) { return stage_names.at(static_cast<size_t>(stage)); }
@@ -71,6 +73,8 @@ void Metrics::set_value(const std::string& name, const std::string& help, const 
 }
 
 void Metrics::update_process_values() {
+  set_value("start_time_seconds", "Unix time at which this process started",
+            std::chrono::duration<double>(process_start_time.time_since_epoch()).count());
   size_t page_count = 0;
   size_t resident_page_count = 0;
   std::ifstream("/proc/self/statm") >> page_count >> resident_page_count;

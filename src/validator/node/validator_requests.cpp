@@ -4,9 +4,11 @@
 namespace tuvalo::node {
 namespace {
 
-// Batches travel without padding, so these counts show the sizes of bundles.
-std::string format_peer_metrics(const transport::PeerTransport& transport) {
+// Batches travel without padding and a bundle has one signature, so these values show the sizes of bundles.
+std::string format_bundle_metrics(const transport::PeerTransport& transport, const VerificationService& verification) {
   Metrics metrics;
+  metrics.set_value("verification_capacity", "Estimated orders per second that the committee can verify",
+                    verification.estimate_capacity());
   metrics.set_value("peer_sent_bytes_total", "Bytes sent to validators, catch-up excluded",
                     transport.get_sent_byte_count());
   metrics.set_value("peer_received_bytes_total", "Bytes received from validators, catch-up excluded",
@@ -121,10 +123,10 @@ void ValidatorCore::format_metrics(Audience audience, std::function<void(std::st
       on_done(metrics_.format_text() + operator_text);
     };
     if (audience == Audience::everyone) return compute_.post([finish] { finish(""); });
-    ingress_->post([this, finish, peer_text = format_peer_metrics(*live_transport_),
+    ingress_->post([this, finish, bundle_text = format_bundle_metrics(*live_transport_, *verification_),
                     carried_count = leader_->get_carried_order_count()](ingress::Ingress& ingress) {
-      compute_.post([finish, peer_text, carried_count, statistics = ingress.get_statistics()] {
-        finish(peer_text + format_trader_metrics(statistics, carried_count));
+      compute_.post([finish, bundle_text, carried_count, statistics = ingress.get_statistics()] {
+        finish(bundle_text + format_trader_metrics(statistics, carried_count));
       });
     });
   });

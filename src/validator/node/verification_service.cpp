@@ -219,8 +219,6 @@ void VerificationService::export_metrics() const {
                     scheduler_.get_undecided_order_count());
   metrics.set_value("verification_backlog_seconds", "Age of the oldest unfinished check",
                     std::chrono::duration<double>(scheduler_.get_backlog(context_.clock.get_now())).count());
-  metrics.set_value("verification_capacity", "Estimated orders per second that the committee can verify",
-                    estimate_capacity());
   metrics.set_value("checked_orders_total", "Orders that this validator checked", scheduler_.get_checked_order_count());
   metrics.set_value("hedged_orders_total", "Orders checked because their verdict was late",
                     scheduler_.get_hedged_order_count());
