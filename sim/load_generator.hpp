@@ -40,6 +40,7 @@ class LoadGenerator final : client::Listener {
     burst_size_ = burst_size;
   }
 
+  protocol::PublicKey get_signer() const { return keys_.account_key.get_public_key(); }
   const std::vector<LoadRecord>& get_records() const { return records_; }
   size_t get_unresolved_count() const { return client_->get_unresolved_count(); }
 

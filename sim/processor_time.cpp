@@ -13,6 +13,16 @@ void charge_running_thread(Duration ProcessorTime::* order_duration, size_t orde
     instance->scheduler.occupy_running_queue(instance->*order_duration * static_cast<int64_t>(order_count));
 }
 
+void charge_execution(const execution::OpenedBlock& block) {
+  charge_running_thread(&ProcessorTime::execution_duration, block.order_count);
+  if (instance == nullptr) return;
+  for (const auto& [signer, duration] : instance->extra_execution_durations) {
+    for (const std::vector<execution::OpenedOrder>& orders : block.orders)
+      instance->scheduler.occupy_running_queue(duration *
+                                               std::ranges::count(orders, signer, &execution::OpenedOrder::signer));
+  }
+}
+
 }  // namespace
 
 ProcessorTime::ProcessorTime(Scheduler& simulation_scheduler) : scheduler(simulation_scheduler) { instance = this; }
@@ -35,12 +45,12 @@ std::vector<bool> verify_items_timed(std::span<const crypto::VerificationItem> i
 
 execution::Effects apply_block_timed(execution::State* state, const execution::OpenedBlockPtr& block,
                                      WorkerPool& pool) {
-  charge_running_thread(&ProcessorTime::execution_duration, block->order_count);
+  charge_execution(*block);
   return apply_block_untimed(state, block, pool);
 }
 
 void follow_block_timed(execution::State* state, const execution::OpenedBlockPtr& block) {
-  charge_running_thread(&ProcessorTime::execution_duration, block->order_count);
+  charge_execution(*block);
   follow_block_untimed(state, block);
 }
 

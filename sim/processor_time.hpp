@@ -1,6 +1,9 @@
 // Makes verification and execution take simulated time, in a program that is linked with processor_time.cpp.
 #pragma once
 
+#include <map>
+
+#include "protocol/action.hpp"
 #include "sim/scheduler.hpp"
 
 namespace tuvalo::sim {
@@ -16,6 +19,8 @@ class ProcessorTime {
   Scheduler& scheduler;
   Duration check_duration{};
   Duration execution_duration{};
+  // By signer: the additional time that each of its orders takes to execute, as if it had many fills.
+  std::map<protocol::PublicKey, Duration> extra_execution_durations;
 };
 
 }  // namespace tuvalo::sim

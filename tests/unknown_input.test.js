@@ -74,3 +74,14 @@ test("X52: a deposit to an account id with one wrong character is refused", asyn
   assert.match(operatorId, /^tuvalo1\w{32}\n$/);
   assert.ok((await (await fetch(`${validator.http_url}/v1/staking`)).text()).includes(operatorId.trim()));
 });
+
+test(
+  "X52: a deposit to an account id with the target operator_balance is refused",
+  { todo: "X52: operator ids and account ids have one form" },
+  async () => {
+    const { account } = await runAsTrader(devnet, 0, "balance");
+    const deposits = [{ id: 5_001, target: "operator_balance", account, amount: 1 }];
+    const { status } = await callOperator(devnet, validator, "/v1/deposits", { deposits });
+    assert.equal(status, 400);
+  },
+);

@@ -27,3 +27,10 @@ Those runs saved every order. On three intermediate builds, one seed left 12 of 
 **What remains.** With 32% of stake gone, every step needs every survivor, so each stall of 3-25 ms adds to the gap. The dead checkers' backlog also exceeds the survivors' capacity for about 60 ms.
 
 **Tests.** `PeerHealthTest.ASilenceCheckAppliesTheShortTimeoutOnce` and `SchedulerTest.TheCheckOfACheckerThatWentDownPrecedesLaterDuties`. `SchedulerTest.ReplacesCheckersThatWentDownAfterTheBatchArrived` now expects no delay, where it allowed 10 ms.
+
+## Still open: several starved leaders
+
+An independent tester (a model) stopped three of ten validators for 100 or 120 ms at a time, on links of 25 ms, and found gaps of over 250 ms between blocks. At full size, 29% of stake down gave 9 to 18 blocks/s.
+
+`KnownLimitsTest.KnownIssueK40StarvedLeadersCostMoreThanOneSlotEach` does the same, and is expected to fail. Its eight groups of consecutive leaders gave gaps of 186 to 406 ms, five of them over 250.
+It stops at the first such gap. The cause was not traced. Validators that ran for 50 ms between stops of 100 ms delayed finality by at most 149 ms, and those that ran for 1 ms by 306.

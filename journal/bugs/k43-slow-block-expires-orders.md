@@ -31,3 +31,8 @@ that an ingress had admitted had the expiry 379, at the finalized height 377 and
 With the fix, three cascades of 1,200,000 orders on 4 validators dropped 18,526, 1,560 and 38,420, and release 0.5.0 in turn with them dropped none. None had been pre-confirmed. The cause was not traced.
 That 32-vCPU machine was slow for both builds, and refused 16-35%. On a quicker one, a build before the fix had refused 0.1-2.3% and dropped 26 to 1,975. It had carried 21 validators at 60,000 orders/s with a p99 of 11-20 ms,
 and finalized 213,000 to 240,000 of 400,000. The two builds did not run on the same machine, so these runs do not show what the fix gains.
+
+An independent tester (a model) saw 0.2 to 16% dropped on four cores. Its suspected cause is that `ExpiryWindow::check_expiry` admits an order with two blocks to live, whatever waits ahead of it.
+
+`KnownLimitsTest.KnownIssueK43StarvedProcessesDropOrdersThatWereNotRefused` is expected to fail. One run of its faults dropped 460 of 3,232 orders without a refusal. The simulator has no shared processors, so it pauses validators for up to 100 ms,
+and delays the clients' links by up to 400 ms. It shows the symptom, and does not prove that real drops have this cause. Without the clients' delay, seven mixes of slow execution, slow checks and pauses refused 48 to 77% of the orders and dropped none.

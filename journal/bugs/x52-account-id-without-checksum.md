@@ -19,3 +19,5 @@ TypeScript uses `@scure/base`. Debian has no C++ library for it, so `account_id.
 **Tests.** "X52" in `tests/unknown_input.test.js` fails with release 0.5.0. `Vectors.NoAccountIdWithOneWrongCharacterParses` and "X52" in `sdk-vectors.test.js` try every byte at every index.
 
 **Left.** A contract gets 16 bytes, so the page in front of it must call `parseAccountId`. An operator id has the same form as an account id, so the checksum does not catch a deposit with the wrong `target`.
+Such a deposit is credited to an operator balance for which its owner has no key file. This part is open: operator ids need a prefix of their own, which changes every command and reply that has one.
+"X52: a deposit to an account id with the target operator_balance is refused" in `tests/unknown_input.test.js` is expected to fail.

@@ -1,4 +1,5 @@
 // Speculative execution. TestValidator compares every certified result with the chain's.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "ledger/cluster_testing.hpp"
@@ -136,6 +137,23 @@ TEST_F(SpeculationTest, FaultyLeadersCauseOneRollbackPerPause) {
   EXPECT_LE(validator.get_counters().discarded_speculation_count, 5);
   EXPECT_TRUE(cluster.run_until([&] { return validator.is_current(); }));
   EXPECT_EQ(validator.get_counters().result_mismatch_count, 0);
+}
+
+// The replica's runner copies the state, so its delay stands for the state's size.
+TEST_F(SpeculationTest, KnownIssueK52AnInvalidOrderMakesItsBlockWaitForACopyOfTheState) {
+  const auto is_executed_before_a_copy = [&](uint64_t height) {
+    cluster.run_to_height(height - 1);
+    EXPECT_TRUE(validator.is_current());
+    const Duration delay = std::exchange(validator.replica_runner.delay, 500ms);
+    const bool is_executed =
+        cluster.run_until([&] { return validator.ledger->get_status().executed_height >= Height(height); }, 250ms);
+    validator.replica_runner.delay = delay;
+    return is_executed;
+  };
+  cluster.chain.invalid_order_height = Height(60);
+  EXPECT_TRUE(is_executed_before_a_copy(20));
+  const bool is_executed = is_executed_before_a_copy(60);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_executed) << "K52: the block waits for the copy", "K52: ");
 }
 
 TEST_F(SpeculationTest, NoneStartsWhileTheReplicaLags) {

@@ -1,0 +1,10 @@
+# K57: a longer path with jitter causes lasting refusals (open)
+
+**Found by** an independent tester (a model).
+
+**How it shows.** One of four validators is 300 ms away, with up to 30 ms of jitter each way, and a near one dies. Up to half of 3,000 orders/s are then refused without end.
+
+**Cause.** Under pressure, `Controller::update_path_round_trip` accepts a longer round trip as the path's only if it stays level within 5 ms. With more jitter it counts as a queue, so the pressure never ends.
+It waits for the redesign of flow control, and no fix was tried.
+
+**Test.** `KnownLimitsTest.KnownIssueK57ALongerPathWithJitterCausesRefusals`, which is expected to fail. Of the 6,000 orders from 5 to 7 s after the fault, three seeds refused 488, 1,252 and 4,193. Without the jitter, the first seed refused none.
