@@ -19,3 +19,17 @@ The last two were found by reading, and confirmed on the exchange library only.
 **What remains.** A trader can still slow a move by supplying 4,096 resting orders per block, which are removed. Each such block completes at least one turn. This was reasoned, not measured.
 
 **Tests.** Both tests of `TriggersInATurn` and `PriceGap.MakersWithManyPositionsDoNotPreventDeleveraging` fail without the fix. The comparison with the reference model could not find this, because the model had the same rules.
+
+## Protocol version 5
+
+An independent tester (a model) measured what remained: 50 sub-accounts of 250 USD and 210,000 bids of one lot kept another market's stop waiting for 41 blocks.
+A turn's steps now follow the notional: 16 plus 1 per 25 USD for the account's trigger orders, and as many, up to 2,048, for a group on the book. Delaying a move by one block takes about 50,000 USD of positions that it bankrupts, or 125 accounts.
+
+That alone still took 6 blocks in a test, against 10: each turn's stop restored a little equity, which moved the closing step and gained another turn. So a group that its stops have not saved for the whole move is liquidated in the same turn.
+To keep a ladder of stops useful, that turn also fires the protective stops that the report has passed.
+
+**What remains.** All markets still share one move, so a large cascade delays the others' marks.
+
+**Cost.** A group that meets only orders of under 25 USD is deleveraged although more of them rest.
+
+**Test.** `ForcedClose.SmallOrdersOfSmallAccountsDelayNoOtherMarket`.

@@ -11,3 +11,16 @@
 **What remains.** 4,096 due trigger orders in one market still take a whole block, even if all are refused. This was reasoned, not measured.
 
 **Test.** `ProtectiveOrder.FailedFillOrKillChecksDoNotDelayAStop` fails without the fix.
+
+## Protocol version 5
+
+An independent tester (a model) measured what remained: 320 sub-accounts with 256 refused stops each delayed another stop by 20 blocks. Firing protective orders first would not help, since stops on positions of 1 USD are as cheap.
+
+A block whose budget for trigger orders runs out now gets a second one, and finds orders through the market's holders. It fires the due protective orders of each position with at least 1,000 USD for every trigger order of its account.
+A flood of orders adds no holders, and needs no new state. An index of large orders was rejected, because an order's position changes with every fill.
+
+**Cost.** A block with a backlog visits up to 32,768 holders, fires up to about 1,800 more orders and takes 4,096 more match steps. Those orders pass smaller ones that the mark reached earlier.
+
+**What remains.** The stop of a smaller position still waits behind the backlog.
+
+**Tests.** `ForcedClose.RefusedTriggerOrdersDelayNoLargeStop`. `BlockLimits.LargeStopsPassABacklog` compares the model.

@@ -19,3 +19,18 @@
 **What remains.** A reduce-only order counts up to the position at the end of the block. An owner who changes that position twice in every block pays the fees of both trades. This was reasoned, not tried.
 
 **Tests.** `Premium.ABidThatHasMarginOnlyBetweenBlocksDoesNotCount` and `ABidThatHasIsolatedMarginOnlyBetweenBlocksDoesNotCount` fail without the fix.
+
+## Protocol version 5
+
+An independent tester (a model) removed the premium with 4,100 bids of 1 USD, which used up the budget of 4,096 orders in every block. Now a scan that exhausts that whole budget cancels the visited orders that added under 5 USD.
+So they hide one sample, and hiding all takes 80,000 new orders a second.
+
+| Other option | Why not |
+|---|---|
+| Extend the visited orders' price to the whole impact notional | Where no ask rests, a few dollars at risk would set the premium |
+| Skip small orders without a budget | A million of them would slow every block |
+| A larger budget | It only raises the count |
+
+**What remains.** With an `impact_notional` above 20,480 USD, orders of 5 USD can exhaust the budget. So can the orders of four other markets, for the blocks until those are cancelled.
+
+**Test.** `UnfillableOrder.SmallOrdersHideThePremiumOnlyOnce`. The case measures 0.1176% of the expected 0.11875%.

@@ -21,3 +21,7 @@ It needs a compaction at an unlucky moment: without the periodic one of every 1,
 The search still samples, so these numbers are no proof for every pattern. A miss refuses a new id and never accepts a used one.
 
 **Test.** `ClientOrderIds.EightCountersWithManyRefusalsKeepTheirIds`.
+
+## Protocol version 5
+
+**Open.** An independent tester (a model) showed that 16 counters that skip 70% of their ids get 0.7% of new ids refused. No fix was tried. `ClientOrderIds.KnownIssueX63CountersThatSkipMostIdsLoseNewOnes` is expected to fail.

@@ -28,3 +28,9 @@ exempt such accounts in the checker, which was wrong: at seed 151,495 the same r
 and the exemption is gone. `Deficit.HedgeAtItsFloorSurvivesAMoveThatGains` covers it. The cost: if such a move is interrupted, by its early end or by the deleveraging of a leg, the equity can stay below the floor by a tick of each gaining position and the move's funding.
 
 328,000 scenarios pass, and the engine agrees with the model on 6,000 seeds.
+
+## Protocol version 5
+
+The fix had a cost, which an independent tester (a model) showed. A healthy hedge whose legs had moved by more than its equity lost one leg at the first tick of a pause, and then all of 11,940 USD.
+The floor is now the kept profit less the recent losses of the account's other cross positions. [Kept profit](../decisions/kept-profit.md#protocol-version-5) compares the options.
+`Pause.KeepsNoProfitThatTheHedgeHasLost` and `KeepsTheProfitBeyondTheLossOfAHedge` test it. The old test of the closing hedge now runs under version 4.

@@ -20,3 +20,15 @@ Orders of one kind can now cross between blocks, so a snapshot's decoder require
 **Still true.** An order whose owner lacks margin refuses a post-only order, as before. So do more than 8,192 orders that cannot fill, with `work_limit`, until takers have met them.
 
 **Tests.** `PeggedOrder.BeyondItsLimitItBlocksNoPostOnlyOrder`, `APostOnlyOneSurvivesACrossOfAnOrderThatCannotFill` and `TheCheckOfAPostOnlyOrderHasALimitOfSteps`.
+
+## Protocol version 5
+
+An order without margin, or at the cap on open interest, still refused post-only orders. The check now takes a taker's step on copies of the accounts, and lists each order that the taker would cancel.
+The end of the block cancels those, unless their price has changed. It does not check them again, or an owner could restore its margin after the block's last action and leave the book crossed.
+They are also cancelled if the check ends with `work_limit`, so each such order costs one step once.
+
+**What remains.** More than 8,192 such orders refuse post-only orders for one block per 8,192. The pegged variant of the tester's script therefore still sees one refusal, where it saw ten.
+
+**Cost.** A refused post-only order values one maker.
+
+**Tests.** The `UnfillableOrder` tests. `PeggedOrder.APostOnlyOneSurvivesACrossOfAnOrderThatCannotFill` now expects all cancels in one block.

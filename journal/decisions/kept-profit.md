@@ -50,3 +50,26 @@ at 114, and shows that a close at 117 is refused. `PauseChecker` checks the floo
 A second reader (a model) found the three tests weaker than at `27e3220` in two ways. They had lower bounds where two had had exact amounts. And `OlderLossCostsALaterBuyerNothing` traded at 113,
 where the loser's deposit pays its loss, so it passed without the rule. It trades at 117 again, and all amounts are exact. The short ends with 1,020 in two tests, because it deleverages
 the loser's last 20. All three fail without the rule.
+
+## Protocol version 5
+
+The first cost above was worse than it reads. A hedge that loses one leg is exposed when the paused market resumes, and can then lose everything ([X66](../bugs/x66-account-below-kept-profit-closes-at-spike.md)).
+Four floors ran on the same random paths, in a script of 25 lines and not in the engine. An account had two positions of 2 to 9 times its deposit of 10,000 USD, and half of the accounts were hedged.
+Both markets moved together before the pause, with a deviation of 15%. In the pause the open market moved as much again, and the paused one followed it only for the hedged accounts. A wrong mark was 5 to 40% too high, reached by a jump or in small steps. Each row had 10,000 paths.
+
+| Paused mark | Floor | Other leg closed | Hedges bankrupt at the resumption | Mean loss of the paused market's other side, USD |
+|---|---|---|---|---|
+| Right | None | 30.4% | 147 | 76 |
+| | Version 4 | 38.6% | 203 | 115 |
+| | Only the gain of jumps | 30.4% | 147 | 76 |
+| | **Net of the other positions' recent losses** | 30.6% | 147 | 76 |
+| Wrong | None | 4.5% | 10 | 174 |
+| | Version 4 | 27.9% | 151 | 105 |
+| | Only the gain of jumps | 11.6% | 46 | 118 |
+| | **Net of the other positions' recent losses** | 15.5% | 61 | 105 |
+
+The net floor costs almost nothing at a right mark, and protects the other side as well as version 4 at a wrong one. The expectation had been a trade between the two. But closing a hedge's leg also hurts the paused side,
+because that leg is what pays when the paused market really falls. With deviations of 7% and 5%, the four floors' mean losses were within 1 USD of each other.
+
+One account can still cost the paused side more than in version 4: the part of its recent losses that its deposit had covered is no longer kept.
+[X76](../bugs/x76-pause-keeps-profit-never-earned.md) changed which jumps count, and [X65](../bugs/x65-unpaused-wrong-mark-pays-other-loss.md) which marks freeze.

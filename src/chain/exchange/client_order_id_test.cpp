@@ -1,4 +1,6 @@
 // A resent order executes at most once, and the ids that clients will use next stay available.
+#include <gtest/gtest-spi.h>
+
 #include <random>
 
 #include "exchange/assertions_testing.hpp"
@@ -216,6 +218,19 @@ TEST_F(ClientOrderIds, EightCountersWithManyRefusalsKeepTheirIds) {
     use_ids(ids);
     expect_refusals(ids);
   }
+}
+
+TEST_F(ClientOrderIds, KnownIssueX63CountersThatSkipMostIdsLoseNewOnes) {
+  int refusal_count = 0;
+  for (uint64_t seed = 0; seed < 8; ++seed) {
+    start_trading();
+    ASSERT_TRUE(exchange.withdraw(0, to_usd(900)));
+    for (const ClientOrderId id : make_interleaved_ids(16, 16, 70, seed)) {
+      refusal_count += use_id(id) == "ok" ? 0 : 1;
+      advance_block(0);
+    }
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refusal_count, 0) << "X63: new ids were refused", "X63: ");
 }
 
 TEST_F(ClientOrderIds, EachCancelBlocksAnUnusedIdFor40Blocks) {

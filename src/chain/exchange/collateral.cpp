@@ -113,7 +113,8 @@ int64_t compute_step_limit(const State& state, Account& account, StepKind kind) 
   int64_t shared_steps = has_shared_steps ? shared_step_threshold : 0;
   if (kind == StepKind::fill_or_kill_check)
     shared_steps = std::clamp<int64_t>(budget.fill_or_kill_steps, 0, shared_steps);
-  return std::max(compute_account_steps_left(state, account, kind) + shared_steps, guaranteed_match_steps_per_order);
+  return std::max(std::min(compute_account_steps_left(state, account, kind) + shared_steps, budget.turn_steps),
+                  guaranteed_match_steps_per_order);
 }
 
 void charge_steps(State& state, Account& account, int64_t step_count, StepKind kind) {
@@ -127,6 +128,7 @@ void charge_steps(State& state, Account& account, int64_t step_count, StepKind k
     if (step_count > own_steps) work.total += compute_overdraft_work(-state.budget.fill_or_kill_steps);
   } else {
     state.budget.trigger_steps -= step_count;
+    state.budget.turn_steps -= step_count;
     state.budget.account_steps -= own_steps;
     state.budget.match_steps -= step_count - own_steps;
   }

@@ -58,6 +58,11 @@ int64_t compute_step_limit(const State& state, Account& account, StepKind kind);
 // Takes `step_count` from the account's own steps first, and the rest from the block's shared steps.
 void charge_steps(State& state, Account& account, int64_t step_count, StepKind kind);
 
+// The match steps of one turn of a liquidation, for positions worth `notional`.
+inline int64_t compute_turn_steps(Wide notional) {
+  return base_turn_steps + clamp_to(divide_down(notional, notional_per_turn_step), 0, order_match_steps_per_block);
+}
+
 // The height by which an attempt is repeated, if repeating it in every block takes `required_notional`. Dividing a
 // position among accounts or orders therefore gains no attempts.
 inline uint64_t compute_retry_deadline(const State& state, Wide required_notional, Wide notional) {

@@ -18,6 +18,13 @@ int64_t cancel_covered_orders(State& state, const DeadManKey& key, DeadManScope 
   return work + state.accounts[account].trigger_count;
 }
 
+// Requires an armed switch. If it has expired, its orders are cancelled all the same.
+void remove_switch(State& state, const DeadManKey& key) {
+  const ArmedSwitch armed = state.armed_switches.extract(key).mapped();
+  state.dead_man_queue.erase({armed.deadline_ms, key});
+  if (armed.deadline_ms <= state.time_ms) cancel_covered_orders(state, key, armed.scope);
+}
+
 // Whether `predicate` holds for one of `switches` that covers an order in `market`.
 bool has_covering_switch(const auto& switches, AccountIndex account, MarketId market, bool is_protective,
                          const auto& predicate) {
@@ -41,24 +48,33 @@ int64_t count_switches(const State& state, AccountIndex account) {
                        state.armed_switches.lower_bound({account + 1, std::nullopt}));
 }
 
-TradingResult apply_action(State& state, AccountIndex account, const protocol::SetDeadManSwitch& action) {
+TradingResult apply_action(State& state, AccountIndex account, const protocol::SetDeadManSwitch& action,
+                           uint64_t key_id) {
   if (action.timeout_ms != 0 && action.timeout_ms < min_dead_man_timeout_ms)
     return refuse(TradingRefusal::invalid_timeout);
   const DeadManKey key{account, action.market};
-  if (const auto entry = state.armed_switches.extract(key)) {
-    const auto [deadline_ms, scope] = entry.mapped();
-    state.dead_man_queue.erase({deadline_ms, key});
-    if (deadline_ms <= state.time_ms) cancel_covered_orders(state, key, scope);
+  if (state.armed_switches.contains(key)) {
+    remove_switch(state, key);
   } else if (action.timeout_ms != 0) {
     TUVALO_TRY(check_backing(state, state.accounts[account], count_switches(state, account)));
   }
   state.fired_switches.erase(key);
   if (action.timeout_ms != 0) {
     const uint64_t deadline_ms = state.time_ms + action.timeout_ms;
-    state.armed_switches.emplace(key, ArmedSwitch{deadline_ms, action.scope});
+    state.armed_switches.emplace(
+        key, ArmedSwitch{deadline_ms, action.scope, state.rules.disarms_switches_of_revoked_keys ? key_id : 0});
     state.dead_man_queue.emplace(deadline_ms, key);
   }
   return {};
+}
+
+void disarm_switches(State& state, AccountIndex account, uint64_t key_id) {
+  std::vector<DeadManKey> keys;
+  for (auto entry = state.armed_switches.lower_bound({account, std::nullopt});
+       entry != state.armed_switches.end() && entry->first.first == account; ++entry) {
+    if (entry->second.key_id == key_id) keys.push_back(entry->first);
+  }
+  for (const DeadManKey& key : keys) remove_switch(state, key);
 }
 
 void fire_dead_man_switches(State& state) {

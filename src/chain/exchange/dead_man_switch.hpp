@@ -6,7 +6,10 @@
 namespace tuvalo::exchange {
 
 // Requires an existing account and market.
-[[nodiscard]] TradingResult apply_action(State& state, AccountIndex account, const protocol::SetDeadManSwitch& action);
+[[nodiscard]] TradingResult apply_action(State& state, AccountIndex account, const protocol::SetDeadManSwitch& action,
+                                         uint64_t key_id);
+// See Exchange::disarm_switches(). One that has expired still cancels its orders.
+void disarm_switches(State& state, AccountIndex account, uint64_t key_id);
 
 // Fires the expired switches, earliest first, within the block's work.
 void fire_dead_man_switches(State& state);

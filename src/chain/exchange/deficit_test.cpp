@@ -236,11 +236,33 @@ TEST_F(Deficit, LossBeyondACorrectionSpendsNoKeptProfitOfAnotherMarket) {
   EXPECT_EQ(get_view(loser).equity, to_usd(800));
 }
 
-TEST_F(Deficit, KnownIssueX65ProfitAtAWrongMarkThatNoPauseKeptPaysForAnotherLoss) {
+TEST_F(Deficit, ProfitAtAMarkThatWentStaleAfterAJumpPaysForNoOtherLoss) {
   trade(winner, loser, 70, 100);
   trade(loser, bystander, 20, 100, other_market);
   set_price(140, other_market);
   advance_block(60'000);
+  set_price(117);
+  advance_block();
+  exchange = decode<Exchange>(encode(exchange)).value();
+  set_price(100, other_market);
+  advance_block();
+  expect_short_to_pay_nothing(20);
+}
+
+TEST_F(Deficit, HaltAfterAJumpKeepsNoProfit) {
+  trade(winner, loser, 70, 100);
+  trade(loser, bystander, 20, 100, other_market);
+  set_price(140, other_market);
+  advance_block(60'000);
+  set_prices({117, 140});
+  EXPECT_EQ(get_position(loser), -70);
+}
+
+TEST_F(Deficit, KnownIssueX65ProfitAtAWrongMarkThatNoPauseKeptPaysForAnotherLoss) {
+  trade(winner, loser, 70, 100);
+  trade(loser, bystander, 20, 100, other_market);
+  set_price(140, other_market);
+  advance_block();
   set_price(117);
   set_price(100, other_market);
   const Money equity = get_view(bystander).equity;

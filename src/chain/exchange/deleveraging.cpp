@@ -29,10 +29,34 @@ Wide compute_score(State& state, AccountIndex index, const Market& market) {
   const Position& position = *state.accounts[index].positions.find(market.id);
   const Wide equity = get_ranking_equity(state, index, position);
   if (equity <= 0) return -multiply(max_money, max_money) - 1;
-  const Wide profit_ratio = divide_down(compute_unrealized_pnl(market, position) * ratio_scale,
-                                        std::max<int64_t>(std::abs(position.cost), 1));
+  Wide profit = compute_unrealized_pnl(market, position);
+  // The profit of a hedge's leg is offset by the group's other positions.
+  if (const Account& account = state.accounts[index];
+      state.rules.protects_deleveraged_hedges && !position.is_isolated())
+    profit = std::min(profit, equity - account.cash + compute_unsettled_funding(market, position));
+  const Wide profit_ratio = divide_down(profit * ratio_scale, std::max<int64_t>(std::abs(position.cost), 1));
   const Wide leverage = divide_down(multiply(position.get_lots(), market.lot_value) * ratio_scale, equity);
   return multiply(clamp_to(profit_ratio, -max_money, max_money), clamp_to(leverage, 0, max_money));
+}
+
+// Call it before a cross position of `index` is deleveraged in a move. The position's gain may be what pays for the
+// losses of the account's others, which then close before they take more than a small share of its equity.
+void set_hedge_floor(State& state, AccountIndex index) {
+  Account& account = state.accounts[index];
+  if (account.open_position_count < 2 || state.move.floors.contains(index)) return;
+  Wide net_loss = 0;
+  Wide gross_loss = 0;
+  for (const Position& position : account.positions) {
+    const Market& market = state.markets[position.market];
+    if (position.is_isolated() || !market.is_fresh(state.time_ms)) continue;
+    const Wide loss = compute_loss(market, position, market.get_report());
+    net_loss += loss;
+    gross_loss += std::max<Wide>(loss, 0);
+  }
+  const Wide equity = get_cross_margins(state, account).equity;
+  const int64_t safe_equity = clamp_to(equity - std::max<Wide>(net_loss, 0), 0, max_money);
+  const int64_t floor = safe_equity - safe_equity / unhedged_loss_divisor;
+  if (floor > 0 && equity - gross_loss < floor) state.move.floors.emplace(index, floor);
 }
 
 class Deleverager {
@@ -93,6 +117,8 @@ class Deleverager {
     if (lots == 0) return false;
     --state_.budget.liquidation_steps;
     charge_valuation(state_, holder);
+    if (state_.rules.protects_deleveraged_hedges && state_.move.is_active() && !position->is_isolated())
+      set_hedge_floor(state_, index);
     const int64_t size = std::min(lots, max_lots);
     const int64_t price = limit_price(holder, *position, size);
     const FillOutcome holder_outcome =

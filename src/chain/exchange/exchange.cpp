@@ -193,7 +193,8 @@ TradingResult Exchange::deposit_to_insurance_fund(Money amount) {
   return {};
 }
 
-TradingResult Exchange::apply(AccountIndex account, const protocol::TradingAction& action, bool keeps_hashed_ids) {
+TradingResult Exchange::apply(AccountIndex account, const protocol::TradingAction& action, bool keeps_hashed_ids,
+                              uint64_t key_id) {
   if (account >= get_account_count()) return refuse(TradingRefusal::unknown_account);
   charge_actions(*state_, state_->accounts[account], 1);
   return std::visit(
@@ -201,6 +202,8 @@ TradingResult Exchange::apply(AccountIndex account, const protocol::TradingActio
         if (!has_market(*state_, alternative.market)) return refuse(TradingRefusal::unknown_market);
         if constexpr (std::is_same_v<Action, protocol::PlaceOrder>) {
           return apply_action(*state_, account, alternative, keeps_hashed_ids);
+        } else if constexpr (std::is_same_v<Action, protocol::SetDeadManSwitch>) {
+          return apply_action(*state_, account, alternative, key_id);
         } else {
           return apply_action(*state_, account, alternative);
         }
@@ -214,6 +217,10 @@ Result<void, PlacementFailure> Exchange::place_all_or_none(AccountIndex account,
   TUVALO_ASSERT(account < get_account_count());
   charge_actions(*state_, state_->accounts[account], static_cast<uint32_t>(orders.size()));
   return exchange::place_all_or_none(*state_, account, orders, keeps_hashed_ids);
+}
+
+void Exchange::disarm_switches(AccountIndex account, uint64_t key_id) {
+  if (state_->rules.disarms_switches_of_revoked_keys) exchange::disarm_switches(*state_, account, key_id);
 }
 
 bool Exchange::is_resting(AccountIndex account, const protocol::CancelOrder& cancel) const {

@@ -111,9 +111,12 @@ class Exchange {
                                        protocol::Money amount, protocol::Money fee = {});
   [[nodiscard]] TradingResult deposit_to_insurance_fund(protocol::Money amount);
   // A refusal emits no event. Events for other accounts (makers) may be among those of a success.
-  // `keeps_hashed_ids` is protocol::is_id_keeping_stream() of the action's stream.
+  // `keeps_hashed_ids` is protocol::is_id_keeping_stream() of the action's stream. `key_id` identifies its signer for
+  // disarm_switches().
   [[nodiscard]] TradingResult apply(AccountIndex account, const protocol::TradingAction& action,
-                                    bool keeps_hashed_ids = false);
+                                    bool keeps_hashed_ids = false, uint64_t key_id = 0);
+  // Disarms the dead-man switches of `account` that were last set with `key_id`.
+  void disarm_switches(AccountIndex account, uint64_t key_id);
   // Places all of `orders`, with one event each, or none. Each is checked with those before it in the book. They must
   // be post-only and have no trigger.
   [[nodiscard]] Result<void, PlacementFailure> place_all_or_none(AccountIndex account,

@@ -1,4 +1,6 @@
 // A forced close takes no more than the loss and the fee, ends once it is not needed, and follows the due stops.
+#include <gtest/gtest-spi.h>
+
 #include "exchange/assertions_testing.hpp"
 #include "exchange/guarantee_checker_testing.hpp"
 
@@ -112,6 +114,14 @@ TEST_P(ForcedClose, DueStopThatExceedsThePositionFiresFirst) {
   EXPECT_EQ(get_position(trader), 0);
 }
 
+TEST_P(ForcedClose, StopBeyondTheBankruptcyPriceFiresIfTheReportPassesIt) {
+  ASSERT_EQ(apply(trader, make_stop(-150, 850)), "ok");
+  place(maker, 150, 999);
+  set_price(800);
+  EXPECT_EQ(finish_block<LiquidationEvent>(trader).size(), select_by_version(1, 0));
+  EXPECT_EQ(get_position(trader), 0);
+}
+
 TEST_P(ForcedClose, DueStopFiresBeforeAGroupClosesAtItsFloor) {
   ASSERT_TRUE(exchange.deposit(trader, to_usd(10'000)));
   trade(trader, counterparty, 100, 1'000, other_market);
@@ -145,6 +155,41 @@ TEST_P(ForcedClose, CloseAtABadPriceLeavesTheLossAtAnAnnouncedPrice) {
   EXPECT_EQ(finish_block<FillEvent>(counterparty).back().price, Price(select_by_version(880, 820)));
 }
 
+TEST_P(ForcedClose, HedgeThatLosesALegToDeleveragingKeepsItsEquity) {
+  const AccountIndex hedger = add_account(to_usd(30'000));
+  trade(counterparty, hedger, 150, 1'000);
+  trade(hedger, counterparty, 150, 1'000, other_market);
+  set_prices({600, 600});
+  EXPECT_EQ(get_view(hedger).equity, to_usd(select_by_version(0, 27'000)));
+}
+
+TEST_P(ForcedClose, DeleveragingTakesAnUnhedgedWinnerFirst) {
+  const AccountIndex hedger = add_account(to_usd(30'000));
+  trade(maker, hedger, 150, 1'000);
+  trade(hedger, maker, 150, 1'000, other_market);
+  set_prices({890, 890});
+  EXPECT_EQ(get_position(hedger), select_by_version(0, -150));
+}
+
+TEST_P(ForcedClose, SmallOrdersOfSmallAccountsDelayNoOtherMarket) {
+  MarketParameters parameters = make_test_market("FINE");
+  parameters.lot = {1, 3};
+  parameters.tick_lot_value = 1'000;
+  const MarketId fine_market = add_market(parameters, 1'000);
+  for (int count = 0; count < 10; ++count) {
+    const AccountIndex account = add_account(to_usd(420));
+    trade(account, counterparty, 4'200, 1'000, fine_market);
+    ASSERT_EQ(apply(account, make_stop(-4'200, 950, fine_market)), "ok");
+    for (int lot = 0; lot < 4'200; ++lot) place(maker, 1, 999, fine_market);
+  }
+  ASSERT_EQ(apply(trader, make_stop(-150, 990)), "ok");
+  advance_block();
+  set_price(800, fine_market);
+  advance_block();
+  set_price(960);
+  EXPECT_EQ(count_blocks_until_fill(959), select_by_version(10, 1));
+}
+
 TEST_P(ForcedClose, SmallFiredStopsDelayNoLargeOne) {
   add_accounts_with_stops(40, 999);
   ASSERT_EQ(apply(trader, make_stop(-150, 980)), "ok");
@@ -161,6 +206,41 @@ TEST_P(ForcedClose, SmallWaitingAccountsDelayNoLargeLiquidation) {
   set_prices({943, 910});
   for (int block = 0; block < 4; ++block) advance_block();
   EXPECT_EQ(count_blocks_until_fill(943), select_by_version(20, 1));
+}
+
+TEST_P(ForcedClose, RefusedTriggerOrdersDelayNoLargeStop) {
+  for (int count = 0; count < 40; ++count) {
+    const AccountIndex account = add_account(to_usd(250));
+    for (uint32_t index = 0; index < max_triggers_per_account; ++index) {
+      PlaceOrder order = make_stop(-1'000, 999);
+      order.reduce_only = false;
+      ASSERT_EQ(apply(account, order), "ok");
+    }
+  }
+  ASSERT_EQ(apply(trader, make_stop(-150, 990)), "ok");
+  advance_block();
+  set_price(985);
+  EXPECT_EQ(count_blocks_until_fill(984), select_by_version(3, 1));
+}
+
+TEST_P(ForcedClose, KnownIssueX90HedgeThatLosesALegIsUnprotectedInLaterMoves) {
+  const AccountIndex hedger = add_account(to_usd(30'000));
+  trade(counterparty, hedger, 150, 1'000);
+  trade(hedger, counterparty, 150, 1'000, other_market);
+  for (int64_t price = 990; price >= 600; price -= 10, advance_block()) set_prices({price, price});
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(get_view(hedger).equity, to_usd(27'000)) << "X90: the long lost the equity",
+                          "X90: ");
+}
+
+TEST_P(ForcedClose, KnownIssueX44CloseAtABadPriceSpendsWhatAPauseHolds) {
+  ASSERT_TRUE(exchange.deposit(trader, to_usd(15'000)));
+  trade(trader, counterparty, 150, 1'000, other_market);
+  ASSERT_TRUE(exchange.set_market_state(market, MarketState::paused));
+  trade(maker, trader, 150, 920, other_market);
+  ASSERT_TRUE(exchange.set_market_state(market, MarketState::trading));
+  set_price(820);
+  const Price price = finish_block<FillEvent>(counterparty).back().price;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(price, Price(820)) << "X44: the short was deleveraged early", "X44: ");
 }
 
 INSTANTIATE_TEST_SUITE_P(Versions, ForcedClose, live_versions);

@@ -8,10 +8,12 @@ namespace {
 
 using namespace protocol;
 
-// The orders that a liquidation may visit before it is deleveraged.
-constexpr int64_t book_allowance = 2'048;
-
 int64_t get_direction(Side side) { return side == Side::buy ? 1 : -1; }
+
+bool is_deleveraging(const TradingEvent& event) {
+  const auto* fill = std::get_if<FillEvent>(&event);
+  return fill != nullptr && fill->type == FillType::auto_deleverage;
+}
 
 std::vector<Price> list_marks(const Observation& state) {
   std::vector<Price> marks;
@@ -47,19 +49,25 @@ class GroupReplay {
     return equity;
   }
 
-  // It counts the highest tier's rate, and two ticks of each position for rounding.
+  // Two ticks of each position.
+  Money compute_rounding() const {
+    Money rounding(10);
+    for (size_t id = 0; id < sizes_.size(); ++id)
+      rounding.value += compute_value(step_.after.markets[id], Price(2), std::abs(sizes_[id]));
+    return rounding;
+  }
+
+  // It counts the highest tier's rate.
   bool is_safe(std::span<const Price> marks, Money floor) const {
     Money maintenance;
-    Money rounding(10);
     for (size_t id = 0; id < sizes_.size(); ++id) {
       const MarketView& market = step_.after.markets[id];
       const int64_t lots = std::abs(sizes_[id]);
       maintenance.value +=
           compute_value(market, marks[id], lots) / 10'000 * market.parameters.tiers.back().maintenance_margin_bps +
           10'000;
-      rounding.value += compute_value(market, Price(2), lots);
     }
-    return compute_equity(marks) >= std::max(maintenance, floor) + rounding;
+    return compute_equity(marks) >= std::max(maintenance, floor) + compute_rounding();
   }
 
   std::vector<Price> list_worst_marks() const {
@@ -91,18 +99,48 @@ Result<> check_forced_price(const Step& step, const FillEvent& fill, bool is_del
 
 // The marks move on a straight line, so a group that is safe at both of its ends is safe all along it.
 Result<> check_close_was_needed(const Step& step, size_t index, const FillEvent& fill, Money floor) {
-  const GroupReplay group(step, step.events[index].account, fill.market, index);
+  const AccountIndex account = step.events[index].account;
+  // An account that has lost a hedge keeps a share of what it would have had.
+  for (size_t earlier = 0; earlier < index; ++earlier) {
+    if (step.events[earlier].account != account || !is_deleveraging(step.events[earlier].event)) continue;
+    const GroupReplay hedge(step, account, fill.market, earlier);
+    if (hedge.has_moved_margin) return {};
+    floor = std::max(floor, Money(hedge.compute_equity(list_marks(step.after)).value / 10 * 9));
+  }
+  const GroupReplay group(step, account, fill.market, index);
   if (!group.has_moved_margin && group.is_safe(list_marks(step.before), floor) &&
       group.is_safe(list_marks(step.after), floor))
     return make_error("a liquidation continued although its group was safe");
   return {};
 }
 
-Result<> check_book_was_tried(const Step& step, AccountIndex account, const FillEvent& fill) {
-  if (std::ssize(select_events<FillEvent>(step.events, account)) > book_allowance ||
-      step.after.markets[fill.market].status.state == MarketState::settled)
+// A move that first deleverages a cross group takes at most a tenth of its equity, beyond what it would have lost
+// anyway.
+Result<> check_deleveraged_equity(const Step& step, AccountIndex account) {
+  const std::vector<FillEvent> fills = select_events<FillEvent>(step.events, account);
+  const auto is_forced_cross_fill = [&](const FillEvent& fill) {
+    return !fill.client_order_id && step.before.get_position(account, fill.market).mode == MarginMode::cross;
+  };
+  if (fills.empty() || fills.front().type != FillType::auto_deleverage ||
+      !std::ranges::all_of(fills, is_forced_cross_fill))
     return {};
+  const GroupReplay group(step, account, fills.front().market, 0);
+  const Money equity =
+      std::min(group.compute_equity(list_marks(step.before)), group.compute_equity(list_marks(step.after)));
+  if (step.after.accounts[account].cross_equity >= Money(equity.value / 10 * 9) - group.compute_rounding()) return {};
+  return make_error("a hedge lost its equity after one leg was deleveraged");
+}
+
+Result<> check_book_was_tried(const Step& step, AccountIndex account, const FillEvent& fill) {
+  const MarketView& market = step.after.markets[fill.market];
   const auto [low, high] = get_mark_range(step, fill.market);
+  const int64_t notional =
+      compute_value(market, low, std::abs(step.before.get_position(account, fill.market).size.value));
+  const auto visit_count = std::ssize(select_events<FillEvent>(step.events, account)) +
+                           std::ssize(select_events<OrderCancelledEvent>(step.events));
+  if (visit_count > std::min<int64_t>(16 + notional / to_usd(25).value, 2'048) ||
+      market.status.state == MarketState::settled)
+    return {};
   for (AccountIndex maker = 0; maker < step.after.accounts.size(); ++maker) {
     for (const OpenOrderView& open : step.after.accounts[maker].open_orders) {
       const PlaceOrder& order = open.order;
@@ -188,11 +226,14 @@ std::set<std::string> check_guarantees(const Step& step, std::span<const Money> 
     if (fill == nullptr) continue;
     record_error(check_opening(step, *fill));
     if (fill->type != FillType::liquidation) continue;
-    const bool is_deleveraged = std::get<FillEvent>(step.events[index - 1].event).type == FillType::auto_deleverage;
+    const bool is_deleveraged = is_deleveraging(step.events[index - 1].event);
     record_error(check_forced_price(step, *fill, is_deleveraged));
     if (!has_funding) record_error(check_close_was_needed(step, index, *fill, floors[account]));
     if (is_deleveraged) record_error(check_book_was_tried(step, account, *fill));
   }
+  if (step.kind != StepKind::prices || has_funding) return violations;
+  for (AccountIndex account = 0; account < step.after.accounts.size(); ++account)
+    record_error(check_deleveraged_equity(step, account));
   return violations;
 }
 

@@ -30,6 +30,10 @@ inline constexpr uint16_t trailing_step_bps = 10;
 inline constexpr uint16_t max_trailing_bps = 1'000;
 // Maker protection counts a fill for its window and up to this fraction of one more, which bounds its state.
 inline constexpr uint64_t fill_groups_per_window = 8;
+// The share of its equity that a deleveraged account can still lose in that move, before its other positions close.
+inline constexpr int64_t unhedged_loss_divisor = 10;
+inline constexpr uint64_t jump_doubt_ms =
+    3'600'000;                                  // A mark whose reports end this soon after a jump keeps its profit.
 inline constexpr size_t max_recent_jumps = 16;  // Of a market's report. Older ones add no kept profit.
 
 // Windows, in blocks. Each covers the longest time from the signing of an action to its execution.
@@ -76,10 +80,19 @@ inline constexpr int64_t account_check_steps_per_block = 1 << 16;
 inline constexpr int64_t fill_or_kill_steps_per_block = 1 << 14;
 inline constexpr int64_t guaranteed_match_steps_per_order = 1;
 inline constexpr int64_t liquidation_match_steps_per_block = 4'096;
+// In a liquidation's turn, a group's notional limits its steps on the book, and an account's those of its trigger
+// orders.
+inline constexpr int64_t base_turn_steps = 16;
+inline constexpr int64_t notional_per_turn_step = 25'000'000;
 inline constexpr int64_t triggers_per_block = 4'096;
 inline constexpr int64_t triggers_per_turn = 64;
 inline constexpr int64_t trigger_retries_per_block = 1'024;
 inline constexpr int64_t trigger_steps_per_block = 8'192;
+// In a backlog, the protective orders of a position with this notional for each trigger order of its account get a
+// further budget. A holder costs 1, a trigger order of such an account 1, and firing one `work_per_large_stop`.
+inline constexpr int64_t large_stop_notional = 1'000'000'000;
+inline constexpr int64_t large_stop_work_per_block = 32'768;
+inline constexpr int64_t work_per_large_stop = 16;
 inline constexpr int64_t crossed_pegs_per_block = 4'096;
 inline constexpr int64_t expiries_per_block = 8'192;
 inline constexpr int64_t bulk_cancels_per_block = 8'192;

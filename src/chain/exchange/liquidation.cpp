@@ -1,6 +1,7 @@
 #include "exchange/liquidation.hpp"
 
 #include "exchange/bulk_cancel.hpp"
+#include "exchange/collateral.hpp"
 #include "exchange/deleveraging.hpp"
 #include "exchange/fees.hpp"
 #include "exchange/margin.hpp"
@@ -74,8 +75,8 @@ class GroupLiquidation {
                        position->market);
     });
 
-    const int64_t kept_steps = compute_kept_budget(&CascadeLimits::liquidation_steps);
-    const int64_t kept_work = compute_kept_budget(&CascadeLimits::liquidation_work);
+    const int64_t kept_steps = compute_kept_budget(&CascadeLimits::liquidation_steps, compute_turn_steps(notional_));
+    const int64_t kept_work = compute_kept_budget(&CascadeLimits::liquidation_work, max_money);
     budget.liquidation_steps -= kept_steps;
     budget.liquidation_work -= kept_work;
     for (Position* position : positions_) sell_on_book(*position);
@@ -99,6 +100,7 @@ class GroupLiquidation {
     const Market& market = state_.markets[position.market];
     if (position.size == 0 || !market.is_fresh(state_.time_ms)) return;
     positions_.push_back(&position);
+    notional_ += multiply(position.get_lots(), market.lot_value);
     settled_maintenance_ += compute_settled_maintenance(market, position);
   }
 
@@ -121,14 +123,14 @@ class GroupLiquidation {
     return margins;
   }
 
-  // What the book may not use of the block's `budget`. Each turn has an allowance of half of a whole block's, so a
+  // What the book may not use of the block's `budget`. A turn gets `allowance`, up to half of a whole block's, so a
   // supply of one-lot orders cannot postpone deleveraging. A turn that gets less leaves no budget for deleveraging, and
   // so waits for the next block.
-  int64_t compute_kept_budget(int64_t CascadeLimits::* budget) const {
+  int64_t compute_kept_budget(int64_t CascadeLimits::* budget, int64_t allowance) const {
     const int64_t remainder = state_.budget.*budget;
     if (!is_limited_) return kind_ == TurnKind::first ? 0 : remainder / 2;
     const int64_t limit = state_.budget.initial_limits.*budget;
-    return std::max<int64_t>(remainder - (limit - limit / 2), 0);
+    return std::max<int64_t>(remainder - std::min(allowance, limit - limit / 2), 0);
   }
 
   // Whether the turn has reached its goal.
@@ -148,7 +150,10 @@ class GroupLiquidation {
   }
 
   int64_t compute_limit_price(const Market& market, const Position& position) const {
-    const int64_t price = compute_bankruptcy_price(market, position, get_margins(), account_.kept_profit_limit);
+    const Margins margins = get_margins();
+    const Wide floor = std::max<Wide>(margins.get_floor(account_.kept_profit_limit),
+                                      isolated_market_ ? 0 : state_.move.get_floor(index_));
+    const int64_t price = compute_bankruptcy_price(market, position, margins, floor);
     const Side side = get_opposite(position.get_side());
     return is_limited_ ? select_better_price(side, price, market.compute_band_limit(market.get_mark(), side)) : price;
   }
@@ -208,6 +213,7 @@ class GroupLiquidation {
   bool is_limited_;                                         // Rules::limits_forced_closes.
   boost::container::small_vector<Position*, 8> positions_;  // The group's open positions that have a fresh mark.
   Wide settled_maintenance_ = 0;
+  Wide notional_ = 0;  // Of `positions_`, when the turn began.
 };
 
 // The groups of `account` that have a position for which `is_selected` is true.
@@ -225,14 +231,17 @@ GroupList select_groups(const Account& account, const auto& is_selected) {
 
 void run_turn(State& state, AccountIndex index, TurnKind kind, absl::FunctionRef<GroupList()> list_groups,
               ClosingStepFinder find_closing_step) {
-  int64_t trigger_steps = 0;
-  if (state.accounts[index].trigger_count > 0) {
-    const bool is_closing = kind == TurnKind::closing && state.rules.fires_stops_before_closing;
-    trigger_steps = fire_account_triggers(state, index, is_closing ? list_groups() : GroupList());
-  }
+  const bool has_triggers = state.accounts[index].trigger_count > 0;
+  const bool has_closing_stops = has_triggers && kind == TurnKind::closing && state.rules.fires_stops_before_closing;
+  GroupList groups = has_closing_stops ? list_groups() : GroupList();
+  const int64_t trigger_steps = has_triggers ? fire_account_triggers(state, index, groups) : 0;
   state.budget.liquidation_work -= compute_turn_work(state.accounts[index]);
-  for (const std::optional<MarketId> group : list_groups())
-    GroupLiquidation(state, index, group, kind, find_closing_step).run();
+  if (!has_closing_stops) groups = list_groups();
+  for (const std::optional<MarketId> group : groups) {
+    // Stops that only postpone the closing step would otherwise gain a turn each.
+    if (!has_closing_stops || find_closing_step(group))
+      GroupLiquidation(state, index, group, kind, find_closing_step).run();
+  }
   // Charged last, so that an account's trigger orders cannot exhaust the budget of its own liquidation.
   state.budget.liquidation_steps -= trigger_steps;
   // The review gives it new levels, and another turn if it is still under water.

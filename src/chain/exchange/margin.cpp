@@ -156,9 +156,8 @@ void update_cross_margins(const State& state, Account& account) {
   account.valuation_epoch = state.valuation_epoch;
 }
 
-int64_t compute_bankruptcy_price(const Market& market, const Position& position, const Margins& group,
-                                 int64_t kept_profit_limit) {
-  const Wide spendable = std::max<Wide>(group.equity - group.get_floor(kept_profit_limit), 0);
+int64_t compute_bankruptcy_price(const Market& market, const Position& position, const Margins& group, Wide floor) {
+  const Wide spendable = std::max<Wide>(group.equity - floor, 0);
   // The deficit of an inherited bankruptcy falls on each position up to its loss since entry.
   const Wide equity = group.equity < 0 ? std::clamp<Wide>(compute_net_profit(market, position), group.equity, 0)
                                        : scale_down(spendable, market.compute_maintenance_margin(position.get_lots()),

@@ -90,10 +90,9 @@ inline Margins get_group_margins(const State& state, Account& account, const Pos
                                 : get_cross_margins(state, account);
 }
 
-// The price at which closing `position` uses up its share of the group's equity above its floor, rounded in the
+// The price at which closing `position` uses up its share of the group's equity above `floor`, rounded in the
 // account's favor.
-int64_t compute_bankruptcy_price(const Market& market, const Position& position, const Margins& group,
-                                 int64_t kept_profit_limit);
+int64_t compute_bankruptcy_price(const Market& market, const Position& position, const Margins& group, Wide floor);
 
 // The maintenance margin of `position` that the final settlement of its market will release.
 inline Wide compute_settled_maintenance(const Market& market, const Position& position) {

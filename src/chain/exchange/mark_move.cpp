@@ -2,6 +2,7 @@
 
 #include "exchange/liquidation.hpp"
 #include "exchange/margin.hpp"
+#include "exchange/market_state.hpp"
 #include "exchange/prefetch.hpp"
 #include "exchange/review.hpp"
 
@@ -18,8 +19,13 @@ int64_t compute_moved_ticks(const Market& market, int64_t step, int64_t step_cou
 // The equity of one margin group along the current move.
 class EquityPath {
  public:
-  EquityPath(const State& state, Wide cash, Wide kept_profit_limit)
-      : state_(state), move_(state.move), start_equity_(cash), equity_(cash), kept_profit_limit_(kept_profit_limit) {}
+  EquityPath(const State& state, Wide cash, Wide kept_profit_limit = 0, Wide hedge_floor = 0)
+      : state_(state),
+        move_(state.move),
+        start_equity_(cash),
+        equity_(cash),
+        kept_profit_limit_(kept_profit_limit),
+        hedge_floor_(hedge_floor) {}
 
   void add_position(const Position& position) {
     const Market& market = state_.markets[position.market];
@@ -66,6 +72,7 @@ class EquityPath {
     Wide floor = std::clamp<Wide>(equity_, 0, std::min(kept_profit_, kept_profit_limit_));
     if (corrected_profit_)
       floor = std::clamp<Wide>(start_equity_ + divide_up(exact_funding_, ppb_scale) - *corrected_profit_, 0, floor);
+    floor = std::max(floor, std::min(equity_, hedge_floor_));
     return start_equity_ + gain_ - loss_ >= floor ? 0 : floor;
   }
 
@@ -79,6 +86,7 @@ class EquityPath {
   Wide start_equity_;  // At the marks of step 0, after the move's funding.
   Wide equity_;        // At the current marks.
   Wide kept_profit_limit_;
+  Wide hedge_floor_;  // See MarkMove::floors.
   Wide kept_profit_ = 0;
   // If the move corrects a kept mark of the group, the formerly kept profit that it takes back.
   std::optional<Wide> corrected_profit_;
@@ -89,15 +97,16 @@ class EquityPath {
   bool is_moving_ = false;
 };
 
-std::optional<int64_t> find_closing_step(const State& state, const Account& account,
+std::optional<int64_t> find_closing_step(const State& state, AccountIndex index,
                                          std::optional<MarketId> isolated_market) {
+  const Account& account = state.accounts[index];
   if (isolated_market) {
     const Position& position = *account.positions.find(*isolated_market);
-    EquityPath isolated(state, position.isolated_margin, /*kept_profit_limit=*/0);
+    EquityPath isolated(state, position.isolated_margin);
     if (position.size != 0) isolated.add_position(position);
     return isolated.find_closing_step();
   }
-  EquityPath cross(state, account.cash, account.kept_profit_limit);
+  EquityPath cross(state, account.cash, account.kept_profit_limit, state.move.get_floor(index));
   for (const Position& position : account.positions) {
     if (position.size != 0 && !position.is_isolated()) cross.add_position(position);
   }
@@ -105,11 +114,11 @@ std::optional<int64_t> find_closing_step(const State& state, const Account& acco
 }
 
 // Calls `visit(isolated_market, step)` for each group of `account` that must close during the move.
-void visit_closing_groups(const State& state, const Account& account, const auto& visit) {
+void visit_closing_groups(const State& state, AccountIndex account, const auto& visit) {
   const auto visit_group = [&](std::optional<MarketId> group) {
     if (const auto step = find_closing_step(state, account, group)) visit(group, *step);
   };
-  for (const Position& position : account.positions) {
+  for (const Position& position : state.accounts[account].positions) {
     if (position.size != 0 && position.is_isolated()) visit_group(position.market);
   }
   visit_group(std::nullopt);
@@ -117,7 +126,7 @@ void visit_closing_groups(const State& state, const Account& account, const auto
 
 void check_account(State& state, AccountIndex index) {
   int64_t closing_step = no_level;
-  visit_closing_groups(state, state.accounts[index], [&](std::optional<MarketId> /*isolated_market*/, int64_t step) {
+  visit_closing_groups(state, index, [&](std::optional<MarketId> /*isolated_market*/, int64_t step) {
     closing_step = closing_step == no_level ? step : std::min(closing_step, step);
   });
   state.move.set_closing_step(index, closing_step);
@@ -184,13 +193,13 @@ bool discover_closing_accounts(State& state) {
 void close_account(State& state, AccountIndex index, int64_t last_step) {
   const auto list_groups = [&] {
     GroupList groups;
-    visit_closing_groups(state, state.accounts[index], [&](std::optional<MarketId> isolated_market, int64_t step) {
+    visit_closing_groups(state, index, [&](std::optional<MarketId> isolated_market, int64_t step) {
       if (step == state.move.step) groups.push_back(isolated_market);
     });
     return groups;
   };
   close_groups(state, index, list_groups, [&](std::optional<MarketId> group) {
-    const std::optional<int64_t> step = find_closing_step(state, state.accounts[index], group);
+    const std::optional<int64_t> step = find_closing_step(state, index, group);
     return step && *step < last_step ? step : std::nullopt;
   });
   state.budget.liquidation_work -= check_changed_accounts(state);
@@ -230,6 +239,7 @@ void finish_move(State& state) {
 }  // namespace
 
 void move_marks(State& state) {
+  for (Market& market : state.markets) freeze_stale_jump(state, market);
   close_inherited_bankruptcies(state);
   // A move checks the whole review queue, so it waits until that holds no more than one block's accounts.
   if (!state.move.is_active() && !state.is_review_behind) start_move(state);

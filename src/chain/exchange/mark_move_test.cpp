@@ -80,7 +80,8 @@ TEST_F(PriceGap, DeleveragingReachesTheWinnerBehindHedgedAccounts) {
   trade(outer_winner, hedged, 100, 100, third_market);
   set_prices({200, 200, 200});
   EXPECT_EQ(get_position(outer_winner, third_market), 0);
-  EXPECT_EQ(get_view(outer_winner).withdrawable, to_usd(6'000));
+  EXPECT_EQ(get_view(outer_winner).withdrawable, to_usd(2'400));
+  EXPECT_EQ(get_view(winner).equity + get_view(hedged).equity, to_usd(3'600));
 }
 
 TEST_F(PriceGap, UnmovedMarketPaysNothing) {
@@ -311,6 +312,8 @@ TEST_F(TriggersInATurn, FailedFillOrKillChecksDoNotDelayTheMove) {
 
 TEST_F(TriggersInATurn, MatchStepsDoNotPostponeTheAccountsOwnClosing) {
   const AccountIndex attacker = add_attacker();
+  // The notional of this position buys the steps for all of the bids.
+  trade(attacker, maker, 1'100, 100, other_market);
   add_bids(attacker);
   add_sell_stop(attacker, TimeInForce::ioc);
   advance_block();

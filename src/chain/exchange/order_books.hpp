@@ -62,7 +62,8 @@ struct alignas(64) Order {
   bool reduce_only : 1 = false;
   bool post_only : 1 = false;
   bool is_pegged : 1 = false;
-  bool has_terms : 1 = false;  // It has an entry in State::order_terms.
+  bool has_terms : 1 = false;          // It has an entry in State::order_terms.
+  bool has_zero_slippage : 1 = false;  // Otherwise it is listed with the default, which a limit order ignores.
 
   uint32_t generation = 0;   // That of its OrderList when it was inserted.
   uint32_t page = no_index;  // `no_index` while the order is detached from its price level.
@@ -425,7 +426,8 @@ inline OrderIndex OrderBooks::insert_detached(const Order& order, OrderList& lis
   // Field by field, because a copy of the whole would wait for the narrower stores that have just built `order`.
   new (&orders_[index]) Order{order.client_order_id, order.price,     order.size,      order.filled_size,
                               order.account,         order.market,    order.side,      order.reduce_only,
-                              order.post_only,       order.is_pegged, order.has_terms, list.generation};
+                              order.post_only,       order.is_pegged, order.has_terms, order.has_zero_slippage,
+                              list.generation};
   link(index, list);
   const size_t hash = compute_hash({order.account, order.client_order_id});
   shards_[get_shard(hash)].insert(static_cast<uint32_t>(hash), index);

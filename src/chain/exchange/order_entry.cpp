@@ -197,10 +197,11 @@ void rest_remainder(State& state, const Entry& entry, int64_t filled_size) {
   const PlaceOrder& request = entry.request;
   const bool is_pegged = request.peg_offset.has_value();
   const bool has_terms = is_pegged || request.expiry_time_ms != 0;
-  add_resting_order(state, entry.account, entry.position,
-                    {*taker.client_order_id, is_pegged ? *request.peg_offset : taker.limit_price, taker.remaining_size,
-                     filled_size, taker.account, entry.market.id, taker.side, taker.reduce_only,
-                     entry.time_in_force == TimeInForce::post_only, is_pegged, has_terms});
+  add_resting_order(
+      state, entry.account, entry.position,
+      {*taker.client_order_id, is_pegged ? *request.peg_offset : taker.limit_price, taker.remaining_size, filled_size,
+       taker.account, entry.market.id, taker.side, taker.reduce_only, entry.time_in_force == TimeInForce::post_only,
+       is_pegged, has_terms, request.max_slippage_bps == 0 && state.rules.keeps_zero_slippage});
   if (has_terms) [[unlikely]]
     add_order_terms(state, {taker.account, request.client_order_id},
                     {is_pegged ? request.price.value : 0, request.expiry_time_ms});
@@ -578,6 +579,7 @@ PlaceOrder describe_order(const State& state, const Order& order) {
       order.client_order_id, order.market,     order.side,
       Price(order.price),    Size(order.size), order.post_only ? TimeInForce::post_only : TimeInForce::gtc,
       order.reduce_only};
+  if (order.has_zero_slippage) description.max_slippage_bps = 0;
   if (!order.has_terms) return description;
   const OrderTerms& terms = state.order_terms.at({order.account, order.client_order_id});
   description.expiry_time_ms = terms.expiry_time_ms;

@@ -1,4 +1,6 @@
 // Actions that arrive just after a fill, a mark or a timeout that their sender could not have seen.
+#include <gtest/gtest-spi.h>
+
 #include "exchange/assertions_testing.hpp"
 #include "exchange/limits.hpp"
 #include "protocol/limits.hpp"
@@ -16,6 +18,26 @@ class Races : public VenueTest {
   const AccountIndex trader = add_account(to_usd(10'000));
   const AccountIndex other = add_account(to_usd(10'000));
 };
+
+using ListedOrder = Races;
+
+TEST_F(ListedOrder, HasNoSlippageIfItWasPlacedWithNone) {
+  PlaceOrder order = make_order(1, 99);
+  order.max_slippage_bps = 0;
+  ASSERT_EQ(apply(trader, order), "ok");
+  order.price = Price(98);
+  ASSERT_EQ(apply(trader, ModifyOrder{order.client_order_id, market, order.price, order.size}), "ok");
+  advance_block();
+  EXPECT_EQ(decode<Exchange>(encode(exchange)).value().list_open_orders(trader).at(0).order, order);
+}
+
+TEST_F(ListedOrder, KnownIssueX89EntryLacksItsAttachedPrices) {
+  PlaceOrder order = make_order(1, 99);
+  order.stop_loss_price = Price(90);
+  ASSERT_EQ(apply(trader, order), "ok");
+  const Price price = get_view(trader).open_orders.at(0).order.stop_loss_price;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(price, Price(90)) << "X89: only the attached order has the price", "X89: ");
+}
 
 TEST_F(Races, AmendNeverFillsMoreThanTheTotal) {
   for (const std::optional<Size> total_size : {std::optional<Size>(), std::optional(Size(10))}) {

@@ -252,11 +252,16 @@ bool PauseChecker::record_marks(const Step& step) {
     History& history = markets_[id];
     const int64_t ticks = std::abs((after.oracle_price - before.oracle_price).value);
     if (ticks > 0) history.marks.push_back(before.oracle_price);
-    if (ticks * 10'000 > before.oracle_price.value * parameters.tiers.front().maintenance_margin_bps)
+    if (ticks * 10'000 > before.oracle_price.value * parameters.tiers.front().maintenance_margin_bps) {
       history.marks_before_jumps.push_back(before.oracle_price);
+      history.jump_time_ms = after.oracle_time_ms;
+    }
+    const bool is_stale_jump = step.kind != StepKind::action && after.is_mark_stale && history.jump_time_ms &&
+                               after.oracle_time_ms <= *history.jump_time_ms + jump_doubt_ms;
     const bool is_paused = after.state == MarketState::paused;
     history.awaited_report = history.awaits_report;
-    history.awaits_report = is_paused || (history.awaits_report && after.oracle_time_ms == before.oracle_time_ms);
+    history.awaits_report =
+        is_paused || is_stale_jump || (history.awaits_report && after.oracle_time_ms == before.oracle_time_ms);
     const bool is_frozen = is_paused || (history.awaits_report && after.is_mark_stale);
     has_frozen_mark |= is_frozen && !history.is_frozen;
     history.is_frozen = is_frozen;
@@ -343,7 +348,10 @@ Result<> PauseChecker::check_step(const Step& step) {
     };
     // An account that spent the profit before the pause may still pay for closing a position.
     if (floor < Money(0) && std::ranges::any_of(select_events<FillEvent>(step.events, account), is_order)) continue;
-    if (step.after.accounts[account].cross_equity - kept_profit < floor)
+    // Positions can close at a stale mark, which leaves less profit to keep.
+    const Money remaining_profit =
+        step.kind == StepKind::action ? compute_kept_profit(step.after, account) : kept_profit;
+    if (step.after.accounts[account].cross_equity - remaining_profit < floor)
       return make_error("profit at a paused mark paid for a loss in another market");
   }
   return {};

@@ -242,7 +242,7 @@ TEST(Promises, SearchFindsTheViolatedGuaranteesOfVersion4) {
         "a group was liquidated before its due stop fired",
         "a close that would have left maintenance margin was refused", "an order that could not fill ended a quote",
         "an order that could not fill refused a post-only order", "a position opened in a delisted market",
-        "the cross balance paid a loss that was not its own",
+        "a hedge lost its equity after one leg was deleveraged", "the cross balance paid a loss that was not its own",
         "a move closed a group that is solvent at the new prices"})
     EXPECT_THAT(violations, testing::Contains(testing::Key(violation)));
 }

@@ -119,6 +119,8 @@ class Comparison {
       order->reduce_only = true;
     }
     if (has_extensions_) action = source_.extend_action(action, engine_, time_ms_);
+    if (auto* order = std::get_if<PlaceOrder>(&action); order && version_ > 4 && order->client_order_id % 3 == 0)
+      order->max_slippage_bps = 0;
     const auto* modify = std::get_if<ModifyOrder>(&action);
     if (modify == nullptr || source_.draw_chance(40)) return action;
     return AmendOrder{modify->client_order_id, modify->market, source_.pick<std::optional<Price>>({{}, modify->price}),

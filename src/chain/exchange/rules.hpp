@@ -23,7 +23,7 @@ struct Rules {
 
   // The cancels of resting orders precede the stops and liquidations of their block's move.
   bool cancels_precede_mark_move = is_version_5;
-  // A forced close ends once its group is safe, and its price stays near the mark. Each turn has the same allowance.
+  // A forced close ends once its group is safe, and its price stays near the mark. A turn's steps follow its notional.
   bool limits_forced_closes = is_version_5;
   // Every due trigger order that opposes a position of a closing group fires before its liquidation.
   bool fires_stops_before_closing = is_version_5;
@@ -40,12 +40,24 @@ struct Rules {
   bool ignores_unfillable_orders = is_version_5;
   // A pause keeps no gain from before a position's last growth, and none that the account's other positions have lost.
   bool keeps_only_earned_profit = is_version_5;
+  // A mark that goes stale soon after a jump keeps its profit as a paused one does.
+  bool keeps_profit_of_stale_jumps = is_version_5;
   // A maker's fee and volume are the same against a liquidation as against an order.
   bool pays_rebates_in_liquidations = is_version_5;
   // Waiting liquidations and fired trigger orders get further attempts in proportion to their notional.
   bool shares_retries_by_notional = is_version_5;
+  // The protective orders of large positions pass a backlog of due trigger orders.
+  bool fires_large_stops_in_backlog = is_version_5;
   // A liquidation price omits the funding that another market charges only once its mark is fresh.
   bool omits_deferred_funding = is_version_5;
+  // Deleveraging takes hedged accounts last, and the rest of its move cannot take the equity of one that loses a leg.
+  bool protects_deleveraged_hedges = is_version_5;
+  // A resting order that was placed without a slippage is listed without one.
+  bool keeps_zero_slippage = is_version_5;
+  // The revocation of a key disarms the dead-man switches that it set.
+  bool disarms_switches_of_revoked_keys = is_version_5;
+  // The last entries of the withdrawal queue go by amount, from 1 USD on.
+  bool shares_withdrawal_queue_by_amount = is_version_5;
 };
 
 }  // namespace tuvalo::exchange

@@ -47,7 +47,8 @@ void encode_market(Encoder& encoder, const Market& market) {
   encoder.write(market.status.state, market.recent_marks, market.daily_marks, market.has_kept_mark,
                 market.announced_price, market.mark, market.due_funding, market.move_ticks, market.move_funding,
                 market.jump_marks, market.awaits_correction, market.applied_funding);
-  if (market.rules.keeps_only_earned_profit) encoder.write(market.recent_jumps, market.jump_count);
+  if (market.rules.keeps_only_earned_profit)
+    encoder.write(market.recent_jumps, market.jump_count, market.jump_time_ms, market.has_doubted_mark);
 }
 
 // Calls `visit(account, position, list)` for each list of open orders whose order must be encoded.
@@ -85,12 +86,14 @@ void encode_list_orders(Encoder& encoder, const State& state) {
   write_batch();
 }
 
-// The bits of an order's flags. Format 3 has only the first.
+// The bits of an order's flags. Format 3 has only the first, and format 4 two.
 constexpr uint8_t post_only_flag = 1;
 constexpr uint8_t terms_flag = 2;
+constexpr uint8_t zero_slippage_flag = 4;
 
 void encode_order(Encoder& encoder, const State& state, const Order& order) {
-  const auto flags = static_cast<uint8_t>((order.post_only ? post_only_flag : 0) | (order.has_terms ? terms_flag : 0));
+  const auto flags = static_cast<uint8_t>((order.post_only ? post_only_flag : 0) | (order.has_terms ? terms_flag : 0) |
+                                          (order.has_zero_slippage ? zero_slippage_flag : 0));
   encoder.write(true, order.client_order_id, order.price, order.size, order.filled_size, order.account, flags,
                 order.reduce_only);
   if (order.has_terms) encoder.write(state.order_terms.at({order.account, order.client_order_id}));
@@ -127,6 +130,7 @@ void encode_book_side(Encoder& encoder, const State& state, MarketId market, Sid
 void encode_deferred_work(Encoder& encoder, const State& state, const auto& flush_if_large) {
   encoder.write(state.fired_switches, state.next_removal_account, state.interrupted_liquidation, state.ranking_equities,
                 state.inherited_bankruptcies, state.move, state.move.closing_queue, state.id_compaction_queue);
+  if (state.rules.protects_deleveraged_hedges) encoder.write(state.move.floors);
   encode_list_orders(encoder, state);
   for (const auto& [account, lists] : state.cancelled_orders) {
     flush_if_large();
@@ -196,6 +200,9 @@ class StateDecoder {
       decode_transfer_holds(decoder_, state_);
     }
     if (decoder_.is_valid() && !is_old_format()) decode_maker_protections();
+    if (state_.rules.disarms_switches_of_revoked_keys) {
+      for (auto& [key, armed] : state_.armed_switches) decoder_.read(armed.key_id);
+    }
     if (decoder_.is_valid()) check_totals();
     if (decoder_.is_valid() && is_old_format()) complete_migration(state_);
   }
@@ -237,7 +244,8 @@ class StateDecoder {
                     market.announced_price, market.mark, market.due_funding, market.move_ticks, market.move_funding,
                     market.jump_marks, market.awaits_correction, market.applied_funding);
     }
-    if (state_.rules.keeps_only_earned_profit) decoder_.read(market.recent_jumps, market.jump_count);
+    if (state_.rules.keeps_only_earned_profit)
+      decoder_.read(market.recent_jumps, market.jump_count, market.jump_time_ms, market.has_doubted_mark);
     check(market.recent_jumps.size() <= max_recent_jumps, "a market has too many recent jumps");
     for (const int64_t mark : market.recent_jumps)
       check(is_within(mark, 1, max_lot_value), "a recent jump is out of range");
@@ -317,9 +325,11 @@ class StateDecoder {
     uint8_t flags = 0;
     decoder_.read(order.client_order_id, order.price, order.size, order.filled_size, order.account, flags);
     order.reduce_only = decoder_.read<bool>();
-    check(flags <= (post_only_flag | terms_flag), "an order has an unknown flag");
+    check(flags <= (post_only_flag | terms_flag | (state_.rules.keeps_zero_slippage ? zero_slippage_flag : 0)),
+          "an order has an unknown flag");
     order.post_only = (flags & post_only_flag) != 0;
     order.has_terms = (flags & terms_flag) != 0;
+    order.has_zero_slippage = (flags & zero_slippage_flag) != 0;
     if (!order.has_terms) return order;
     const auto terms = decoder_.read<OrderTerms>();
     order.is_pegged = terms.peg_limit != 0;
@@ -409,6 +419,10 @@ class StateDecoder {
       decode_mark_move();
       repeat([&] { decode_queued_compaction(); });
     }
+    if (state_.rules.protects_deleveraged_hedges) decoder_.read(state_.move.floors);
+    for (const auto& [account, floor] : state_.move.floors)
+      check(state_.move.is_active() && has_account(account) && is_within(floor, 1, max_money),
+            "a move's floor is invalid");
     check(!state_.interrupted_liquidation || has_account(*state_.interrupted_liquidation),
           "the interrupted liquidation names an unknown account");
     visit_order_lists(state_, [&](AccountIndex account, const Position& position, OrderList& list) {
@@ -606,6 +620,9 @@ void encode_state(const State& state, const std::function<void(ByteView)>& on_pa
   encode_volumes(encoder, state);
   encoder.write(state.transfer_holds);
   encoder.write(state.maker_protections);
+  if (state.rules.disarms_switches_of_revoked_keys) {
+    for (const auto& [key, armed] : state.armed_switches) encoder.write(armed.key_id);
+  }
   on_part(bytes);
 }
 

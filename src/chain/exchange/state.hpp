@@ -117,6 +117,8 @@ struct ArmedSwitch {
   uint64_t deadline_ms = 0;
   protocol::DeadManScope scope = protocol::DeadManScope::except_protective;
   TUVALO_FIELDS(deadline_ms, scope)
+
+  uint64_t key_id = 0;  // Of the key that set it. snapshot.cpp encodes it.
 };
 
 struct FiredSwitch {
@@ -150,6 +152,7 @@ struct BlockBudget : CascadeLimits {
   int64_t account_check_steps = account_check_steps_per_block;
   int64_t fill_or_kill_steps = fill_or_kill_steps_per_block;
   int64_t trigger_steps = trigger_steps_per_block;
+  int64_t turn_steps = max_money;  // What the trigger orders of an account that is being liquidated may still match.
   int64_t bulk_cancels = bulk_cancels_per_block;
   int64_t id_work = id_work_per_block;
   int64_t free_reviews = 0;          // One for each account that a trade or transfer added to the review queue.
@@ -176,7 +179,14 @@ struct MarkMove {
   boost::unordered_flat_map<AccountIndex, int64_t> closing_steps;  // The same by account.
   std::vector<AccountIndex> changed_accounts;  // Their closing steps are out of date. Empty between blocks.
 
+  // The cross equity that the rest of the move must leave to each account that has lost a hedge in it.
+  absl::btree_map<AccountIndex, int64_t> floors;
+
   bool is_active() const { return step_count != 0; }
+  int64_t get_floor(AccountIndex account) const {
+    const auto entry = floors.find(account);
+    return entry == floors.end() ? 0 : entry->second;
+  }
 
   // `closing_step` is `no_level` if `account` need not close.
   void set_closing_step(AccountIndex account, int64_t closing_step) {

@@ -18,6 +18,9 @@ ActionResult to_action_result(const exchange::TradingResult& result) {
   return result ? ActionResult() : ActionResult(tl::unexpect, result.error());
 }
 
+// An account has few keys, so their first bytes tell them apart.
+uint64_t get_key_id(const PublicKey& key) { return Decoder(key).read<uint64_t>(); }
+
 class OrderApplier final : public ActionExecutor {
  public:
   OrderApplier(StateData& state, Effects& effects)
@@ -241,13 +244,16 @@ class OrderApplier final : public ActionExecutor {
   ActionResult decide_action(const BundleRef& bundle, const AccountAction& body) {
     if (!std::holds_alternative<TradingAction>(body.operation) && state_.accounts[bundle.account].key != bundle.signer)
       return tl::unexpected(ActionRefusal::trade_only_key);
-    return apply_operation(bundle.account, body.operation, is_id_keeping_stream(body.stream.id));
+    return apply_operation(bundle, body.operation, is_id_keeping_stream(body.stream.id));
   }
 
-  ActionResult apply_operation(AccountIndex index, const AccountOperation& operation, bool keeps_hashed_ids) {
+  ActionResult apply_operation(const BundleRef& bundle, const AccountOperation& operation, bool keeps_hashed_ids) {
+    const AccountIndex index = bundle.account;
     Account& account = state_.accounts[index];
     return std::visit(Overloaded{[&](const TradingAction& action) {
-                                   return to_action_result(exchange_.apply(index, action, keeps_hashed_ids));
+                                   const uint64_t key_id =
+                                       std::holds_alternative<SetDeadManSwitch>(action) ? get_key_id(bundle.signer) : 0;
+                                   return to_action_result(exchange_.apply(index, action, keeps_hashed_ids, key_id));
                                  },
                                  [&](const AuthorizeKey& request) {
                                    return authorize_key(account, {request.key, request.expiry_time_ms, KeyRole::trade});
@@ -256,9 +262,9 @@ class OrderApplier final : public ActionExecutor {
                                    return authorize_key(account,
                                                         {request.key, request.expiry_time_ms, KeyRole::read_only});
                                  },
-                                 [&](const RevokeKey& request) { return revoke_key(account, request.key); },
+                                 [&](const RevokeKey& request) { return revoke_key(index, request.key); },
                                  [&](const RevokeKeyAndCancelOrders& request) -> ActionResult {
-                                   TUVALO_TRY(revoke_key(account, request.key));
+                                   TUVALO_TRY(revoke_key(index, request.key));
                                    return to_action_result(exchange_.apply(index, CancelAll{}));
                                  },
                                  [&](const Withdraw& request) { return withdraw(index, request); },
@@ -276,8 +282,10 @@ class OrderApplier final : public ActionExecutor {
     return {};
   }
 
-  ActionResult revoke_key(Account& account, const PublicKey& key) {
+  ActionResult revoke_key(AccountIndex index, const PublicKey& key) {
+    Account& account = state_.accounts[index];
     TUVALO_TRY(account.revoke_key(key));
+    exchange_.disarm_switches(index, get_key_id(key));
     effects_.revoked_keys.push_back({account.id, key});
     return {};
   }
@@ -298,7 +306,7 @@ class OrderApplier final : public ActionExecutor {
       return tl::unexpected(ActionRefusal::invalid_destination);
     }
     WithdrawalQueue& queue = state_.operators.withdrawals;
-    if (!queue.has_room_for(index, request.amount)) {
+    if (!queue.has_room_for(index, request.amount, rules_.shares_withdrawal_queue_by_amount)) {
       return tl::unexpected(ActionRefusal::withdrawal_queue_full);
     }
     TUVALO_TRY(to_action_result(exchange_.withdraw(index, request.amount)));

@@ -102,6 +102,20 @@ TEST_F(CancelsFirstTest, ACancelStandsIfItsBlockRevokesItsKey) {
   EXPECT_EQ(chain.find_update(maker.get_account_id())->events.size(), 1);
 }
 
+TEST_F(CancelsFirstTest, ARevocationDisarmsOnlyTheSwitchesOfItsKey) {
+  ASSERT_EQ(chain.run_order(chain.submit(maker, AuthorizeKey{trade_key.get_public_key(), UINT64_MAX})), "ok");
+  const AccountAction action{maker.get_account_id(), SetDeadManSwitch{std::nullopt, 500, DeadManScope::all}};
+  ASSERT_EQ(chain.run_order(chain.submit(chain.sign(trade_key, {chain.get_expiry(), action}))), "ok");
+  ASSERT_EQ(chain.run_order(chain.submit(maker, SetDeadManSwitch{MarketId{0}, 1'500})), "ok");
+  chain.state = decode<State>(encode(chain.state)).value();
+  ASSERT_EQ(chain.run_order(chain.submit(maker, RevokeKeyAndCancelOrders{trade_key.get_public_key()})), "ok");
+  ASSERT_EQ(chain.run_order(chain.submit(maker, make_quote(2))), "ok");
+  for (const size_t order_count : {1, 0}) {
+    chain.run_blocks(15);
+    EXPECT_EQ(chain.state.get_account_view(maker.get_account_id())->open_orders.size(), order_count);
+  }
+}
+
 TEST_F(CancelsFirstTest, ACancelMovesPastAGapInItsStreamAndCountsAsAPredecessor) {
   submit_taker();
   ASSERT_EQ(chain.run_order(chain.submit(sign_cancel(maker.account_key, chain.get_expiry(), 1, {7, 2, false, 1}))),

@@ -188,7 +188,7 @@ std::vector<WithdrawalAuthorization> WithdrawalQueue::take_authorizations() {
   return {sorted.begin(), sorted.end()};
 }
 
-bool WithdrawalQueue::has_room_for(exchange::AccountIndex account, Money amount) const {
+bool WithdrawalQueue::has_room_for(exchange::AccountIndex account, Money amount, bool is_shared_by_amount) const {
   if (is_closed) return false;
   constexpr size_t shared_count = max_count / 2;
   constexpr size_t entries_per_doubling = 128;
@@ -197,6 +197,9 @@ bool WithdrawalQueue::has_room_for(exchange::AccountIndex account, Money amount)
   constexpr size_t small_amount_count = trader_count - 4 * entries_per_doubling;
   const size_t count = hashes_.size();
   if (count < shared_count || count >= trader_count) return count < shared_count;
+  // Small withdrawals cannot reach this part, so refusing an amount takes withdrawals of about 32 times as much.
+  if (is_shared_by_amount && count >= small_amount_count)
+    return amount.value >= micro_usd_per_usd << (1 + (count - small_amount_count) / (entries_per_doubling / 4));
   if (amount.value >= micro_usd_per_usd << (1 + (count - shared_count) / entries_per_doubling)) return true;
   const auto entry = entry_counts.find(account);
   return count + (entry == entry_counts.end() ? 0 : entry->second) * free_entries_per_own_entry < small_amount_count;

@@ -17,8 +17,9 @@ class WithdrawalQueue {
   bool is_full() const { return is_closed || hashes_.size() >= max_count; }
   void add(const protocol::WithdrawalAuthorization& authorization);
   // From protocol version 3 on, whether a trader's withdrawal may enter. The second half of the queue is for accounts
-  // with few entries, and for amounts that double with every 128 entries. Its last entries are for operators.
-  bool has_room_for(exchange::AccountIndex account, protocol::Money amount) const;
+  // with few entries, and for amounts that double with every 128 entries. With `is_shared_by_amount`,
+  // the last 512 of those go to amounts that double from 1 USD on. The queue's last entries are for operators.
+  bool has_room_for(exchange::AccountIndex account, protocol::Money amount, bool is_shared_by_amount = true) const;
   // Sorted, so that the order of execution stays hidden.
   std::vector<protocol::Hash> take_hashes();
   // In the order of their hashes. Those that version 3 queued are absent.

@@ -32,5 +32,14 @@ TEST(WithdrawalQueue, ManyAccountsLeaveRoomForLargeAmountsAndForOperators) {
   EXPECT_FALSE(queue.is_full());
 }
 
+TEST(WithdrawalQueue, SmallWithdrawalsOfManyAccountsRefuseNoLargerOne) {
+  for (const bool is_shared_by_amount : {false, true}) {
+    WithdrawalQueue queue;
+    while (queue.has_room_for(0, to_usd(1), is_shared_by_amount)) queue.add({});
+    for (const int64_t amount_usd : {2, 4'000})
+      EXPECT_EQ(queue.has_room_for(0, to_usd(amount_usd), is_shared_by_amount), is_shared_by_amount);
+  }
+}
+
 }  // namespace
 }  // namespace tuvalo::execution

@@ -29,7 +29,15 @@ int64_t Model::count_own_steps(AccountIndex account, bool is_check) const {
 int64_t Model::get_step_limit(AccountIndex account, bool is_check) const {
   int64_t shared_count = steps_.shared < 8'192 ? 8'192 : 0;
   if (is_check) shared_count = std::clamp<int64_t>(16'384 - steps_.check, 0, shared_count);
-  return std::max<int64_t>(count_own_steps(account, is_check) + shared_count, 1);
+  return std::max<int64_t>(std::min(count_own_steps(account, is_check) + shared_count, last_turn_step_ - steps_.total),
+                           1);
+}
+
+// 16 steps, and one for each 25 USD of the account's positions in `markets`.
+int64_t Model::get_turn_steps(AccountIndex account, const std::vector<MarketId>& markets) const {
+  Integer notional;
+  for (const MarketId market : markets) notional += get_notional(account, market);
+  return 16 + static_cast<int64_t>(std::min<Integer>(notional / 25'000'000, 65'536));
 }
 
 void Model::charge_steps(AccountIndex account, int64_t step_count, bool is_check) {

@@ -28,7 +28,12 @@ void Model::rank_holders(MarketId market, int sign) {
     const auto to_ratio = [](const Integer& numerator, const Integer& denominator) {
       return std::clamp<Integer>(round_down(numerator * raise_two(20), denominator), -raise_two(62), raise_two(62));
     };
-    const Integer profit_ratio = to_ratio(sign * (notional - entry_notional), std::max<Integer>(entry_notional, 1));
+    Integer profit = sign * (notional - entry_notional);
+    if (rules_.protects_deleveraged_hedges && !get_group(*holder, market)) {
+      const Integer other_profit = equity - traders_[*holder].cash - get_profit(*holder, market);
+      profit += std::min<Integer>(other_profit, 0);
+    }
+    const Integer profit_ratio = to_ratio(profit, std::max<Integer>(entry_notional, 1));
     ranking.keys.emplace(equity <= 0, equity <= 0 ? 0 : -profit_ratio * to_ratio(notional, equity), *holder);
   }
   ranking.next_holder = holder == holders.end() ? std::nullopt : std::optional(*holder);
@@ -45,6 +50,24 @@ void Model::expire_rankings() {
       if (time_ms_ >= ranking.time_ms + 1'000 || ranking.next_holder) ranking = {};
     }
   }
+}
+
+// The rest of the move must leave nine tenths of the account's equity, or of its equity at the reports if that is less.
+void Model::set_hedge_floor(AccountIndex account) {
+  const Integer equity = get_equity(account, Group());
+  const Integer floor = round_up(9 * std::min({equity, get_equity_at_reports(account, Group()), raise_two(62)}), 10);
+  Integer lowest_equity = equity;
+  for (const MarketId market : list_fresh_markets(account, Group())) {
+    const Listing& listing = listings_[market];
+    lowest_equity +=
+        std::min<Integer>(get_value(market, listing.report - listing.mark, get_holding(account, market).size), 0);
+  }
+  if (count_positions(account) > 1 && floor > 0 && lowest_equity < floor) move_.floors.emplace(account, floor);
+}
+
+// Never above the group's equity.
+Integer Model::get_hedge_floor(AccountIndex account, Group group) const {
+  return group || !move_.floors.contains(account) ? 0 : std::min(move_.floors.at(account), get_equity(account, group));
 }
 
 void Model::deleverage(AccountIndex account, MarketId market, Turn turn) {
@@ -78,6 +101,7 @@ void Model::deleverage(AccountIndex account, MarketId market, Turn turn) {
     if (other_lots <= 0) continue;
     --work_.steps;
     charge_valuation(other);
+    if (rules_.protects_deleveraged_hedges && move_.step_count > 0 && !get_group(other, market)) set_hedge_floor(other);
     const Integer lots = std::min({abs(size), other_lots, max_lots});
     execute_trade({other, {}, FillType::auto_deleverage, sign, 0, 0},
                   {account, {}, FillType::liquidation, -sign, 0, static_cast<int64_t>(abs(size) - lots)}, market, price,

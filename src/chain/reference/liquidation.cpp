@@ -28,9 +28,10 @@ int64_t Model::get_bankruptcy_price(AccountIndex account, MarketId market) const
   const Group group = get_group(account, market);
   const Integer& size = get_holding(account, market).size;
   const int64_t mark = listings_[market].mark;
-  const Integer distance =
-      round_down(mark * get_position_maintenance(account, market) * get_spendable_equity(account, group),
-                 get_notional(account, market) * get_required_equity(account, group));
+  const Integer spendable =
+      std::min(get_spendable_equity(account, group), get_equity(account, group) - get_hedge_floor(account, group));
+  const Integer distance = round_down(mark * get_position_maintenance(account, market) * spendable,
+                                      get_notional(account, market) * get_required_equity(account, group));
   const Integer highest =
       std::min(raise_two(46) / get_value(market, 1, 1), raise_two(62) / get_value(market, 1, abs(size)));
   return static_cast<int64_t>(std::clamp<Integer>(mark - size.sign() * distance, 1, highest));
@@ -117,12 +118,13 @@ void Model::liquidate(AccountIndex account, Group group, Turn turn) {
   turn_position_count_ = std::ssize(markets);
   const bool is_limited = rules_.limits_forced_closes;
   // The book gets at most half of what the block began with.
-  const auto get_kept = [&](int64_t left, int64_t total) -> int64_t {
-    if (is_limited) return std::max<int64_t>(left - (total + 1) / 2, 0);
+  const auto get_kept = [&](int64_t left, int64_t allowance) -> int64_t {
+    if (is_limited) return std::max<int64_t>(left - allowance, 0);
     return turn == Turn::first ? 0 : left / 2;
   };
-  const int64_t kept_steps = get_kept(work_.steps, block_work_.steps);
-  const int64_t kept_work = get_kept(work_.liquidation, block_work_.liquidation);
+  const int64_t kept_steps =
+      get_kept(work_.steps, std::min((block_work_.steps + 1) / 2, get_turn_steps(account, markets)));
+  const int64_t kept_work = get_kept(work_.liquidation, (block_work_.liquidation + 1) / 2);
   work_.steps -= kept_steps;
   work_.liquidation -= kept_work;
   for (const MarketId market : markets) {
@@ -156,10 +158,15 @@ void Model::run_turn(AccountIndex account, Turn turn, const std::function<bool(G
     std::erase_if(groups, std::not_fn(is_selected));
     return groups;
   };
-  const bool is_closing = turn == Turn::closing && rules_.fires_stops_before_closing;
-  const int64_t trigger_steps = run_account_triggers(account, is_closing ? select_groups() : std::vector<Group>());
+  // A group that had to close before its stops fired still does, unless they have made it safe for the whole move.
+  const bool has_stops = turn == Turn::closing && rules_.fires_stops_before_closing && count_orders(account, true) > 0;
+  const std::vector<Group> closing_groups = has_stops ? select_groups() : std::vector<Group>();
+  const int64_t trigger_steps = run_account_triggers(account, closing_groups);
   work_.liquidation -= 4 + count_positions(account);
-  for (const Group group : select_groups()) liquidate(account, group, turn);
+  for (const Group group : has_stops ? closing_groups : select_groups()) {
+    if (!has_stops || find_closing_step(account, group).value_or(INT64_MAX) < find_last_step())
+      liquidate(account, group, turn);
+  }
   work_.steps -= trigger_steps;
   queue_review(account);
 }

@@ -271,6 +271,8 @@ class Model {
   Integer get_ranking_equity(AccountIndex account, MarketId market);
   void rank_holders(MarketId market, int sign);
   void expire_rankings();
+  void set_hedge_floor(AccountIndex account);
+  Integer get_hedge_floor(AccountIndex account, Group group) const;
   void deleverage(AccountIndex account, MarketId market, Turn turn);
 
   // withdrawals.cpp
@@ -311,7 +313,12 @@ class Model {
   void retry_fired_triggers();
   void fire_trigger(AccountIndex account, ClientOrderId id);
   int64_t fire_market_triggers(MarketId market, int64_t max_count);
+  bool has_due_trigger(MarketId market) const;
+  int64_t fire_large_position_stops(AccountIndex account, MarketId market);
+  void fire_large_stops();
   void run_triggers();
+  // Skips an order that an earlier one has cancelled or disarmed by closing the position.
+  void fire_remaining_trigger(AccountIndex account, ClientOrderId id);
   int64_t run_account_triggers(AccountIndex account, const std::vector<Group>& closing_groups);
 
   // switches.cpp
@@ -336,13 +343,15 @@ class Model {
   void cancel_orders_above(AccountIndex account, const Integer& max_count);
   void reset_idle_settings(AccountIndex account);
   void trim_unbacked_state();
+  int64_t get_turn_steps(AccountIndex account, const std::vector<MarketId>& markets) const;
   uint64_t get_retry_deadline(const Integer& required_usd, const Integer& notional) const;
 
   Bug bug_;
   Rules rules_{protocol::latest_protocol_version};
   Move move_;
   RiskWork work_;
-  RiskWork block_work_;              // What the block began with.
+  int64_t last_turn_step_ = INT64_MAX;  // In a turn, the highest `steps_.total` that its trigger orders may reach.
+  RiskWork block_work_;                 // What the block began with.
   int64_t turn_position_count_ = 0;  // The positions with a fresh mark that the current group had when its turn began.
   std::deque<AccountIndex> review_queue_;
   bool is_review_behind_ = false;

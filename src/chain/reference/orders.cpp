@@ -109,15 +109,17 @@ Refusal Model::check_margin(AccountIndex account, const PlaceOrder& order, bool 
 
 PlaceOrder Model::to_limit_order(const PlaceOrder& order) const {
   const bool is_immediate = order.type == OrderType::market && order.time_in_force != TimeInForce::fok;
-  return {.client_order_id = order.client_order_id,
-          .market = order.market,
-          .side = order.side,
-          .price = order.peg_offset ? order.price : Price(get_limit_price(order)),
-          .size = order.size,
-          .time_in_force = is_immediate ? TimeInForce::ioc : order.time_in_force,
-          .reduce_only = order.reduce_only,
-          .peg_offset = order.peg_offset,
-          .expiry_time_ms = order.expiry_time_ms};
+  return {
+      .client_order_id = order.client_order_id,
+      .market = order.market,
+      .side = order.side,
+      .price = order.peg_offset ? order.price : Price(get_limit_price(order)),
+      .size = order.size,
+      .time_in_force = is_immediate ? TimeInForce::ioc : order.time_in_force,
+      .reduce_only = order.reduce_only,
+      .max_slippage_bps = static_cast<uint16_t>(order.max_slippage_bps == 0 && rules_.keeps_zero_slippage ? 0 : 500),
+      .peg_offset = order.peg_offset,
+      .expiry_time_ms = order.expiry_time_ms};
 }
 
 // Requires a limit order without a trigger.

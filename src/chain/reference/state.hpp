@@ -43,10 +43,14 @@ struct Rules {
   bool isolates_added_margin = version >= 5;
   bool splits_reversing_fills = version >= 5;
   bool drops_premium_at_pause = version >= 5;
+  bool protects_deleveraged_hedges = version >= 5;
+  bool keeps_zero_slippage = version >= 5;
   bool ignores_unfillable_orders = version >= 5;
   bool keeps_only_earned_profit = version >= 5;
+  bool keeps_profit_of_stale_jumps = version >= 5;
   bool pays_rebates_in_liquidations = version >= 5;
   bool shares_retries_by_notional = version >= 5;
+  bool fires_large_stops_in_backlog = version >= 5;
 };
 
 struct AccountEvent {
@@ -210,6 +214,7 @@ struct Move {
   std::map<AccountIndex, int64_t> closing_steps;
   std::set<std::pair<int64_t, AccountIndex>> closing_queue;
   std::set<AccountIndex> changed_accounts;
+  std::map<AccountIndex, Integer> floors;  // Of the cross equity of accounts that were deleveraged in this move.
 };
 
 struct Ranking {
@@ -237,8 +242,10 @@ struct Listing {
   Integer funding_index, due_funding, move_funding, applied_funding, funding_drift;
   Integer premium_integral, measured_ms;  // Of the current hour.
   bool awaits_report = false;             // Since the end of a pause.
-  bool is_frozen = false;                 // A pause keeps the mark from moving.
-  bool awaits_correction = false;         // Until a move has replaced the frozen mark.
+  std::optional<uint64_t> jump_time_ms;
+  bool is_doubted = false;         // It went stale soon after a jump, and has had no report since.
+  bool is_frozen = false;          // A pause keeps the mark from moving.
+  bool awaits_correction = false;  // Until a move has replaced the frozen mark.
   int64_t announced_price = 0;
   BySign<std::set<std::pair<int64_t, AccountIndex>, std::greater<>>> levels;
   BySign<Ranking> rankings;

@@ -200,6 +200,56 @@ int64_t Model::fire_market_triggers(MarketId market, int64_t max_count) {
   return count;
 }
 
+void Model::fire_remaining_trigger(AccountIndex account, ClientOrderId id) {
+  if (finish_trigger_cancel(account, id)) return;
+  if (const OpenOrder* open = find_order(account, id); open != nullptr && !open->is_unfilled) fire_trigger(account, id);
+}
+
+bool Model::has_due_trigger(MarketId market) const {
+  const Listing& listing = listings_[market];
+  for (const int sign : {1, -1}) {
+    if (!listing.triggers[sign].empty() && listing.triggers[sign].begin()->first.first <= sign * listing.mark)
+      return true;
+    for (const auto& [rank, stop] : listing.trailing_stops[sign]) {
+      if (has_retreated(stop, sign, rank.first, listing.mark)) return true;
+    }
+  }
+  return false;
+}
+
+// A position is large with 1,000 USD for each trigger order of its account. Returns the work.
+int64_t Model::fire_large_position_stops(AccountIndex account, MarketId market) {
+  const int64_t trigger_count = count_orders(account, true);
+  if (get_notional(account, market) < trigger_count * 1'000'000'000) return 1;
+  std::vector<ClientOrderId> ids;
+  for (const auto& [id, open] : traders_[account].triggers) {
+    if (open.order.market == market && is_protective(account, open.order) && !open.has_fired &&
+        is_due(open, listings_[market].mark))
+      ids.push_back(id);
+  }
+  for (const ClientOrderId id : ids) fire_remaining_trigger(account, id);
+  return 1 + trigger_count + 16 * std::ssize(ids);
+}
+
+// In each market with a backlog, it visits the longs and then the shorts, from an account that depends on the height.
+void Model::fire_large_stops() {
+  steps_ = {};
+  int64_t work = 0;
+  const uint64_t first = std::min<uint64_t>(height_ * 8'191 % (uint64_t{65'536} << height_ % 7), traders_.size());
+  for (size_t turn = 0; turn < listings_.size(); ++turn) {
+    const MarketId market = (height_ + turn) % listings_.size();
+    if (!is_active(market) || !has_due_trigger(market)) continue;
+    for (const int sign : {1, -1}) {
+      for (size_t offset = 0; offset < traders_.size(); ++offset) {
+        const AccountIndex account = (first + offset) % traders_.size();
+        if (!listings_[market].holders[sign].contains(account)) continue;
+        if (work >= 32'768 || steps_.total >= 4'096) return;
+        work += fire_large_position_stops(account, market);
+      }
+    }
+  }
+}
+
 // The markets take turns of 64 orders, and take turns at going first.
 void Model::run_triggers() {
   const auto has_triggers = [](const Listing& listing) {
@@ -214,18 +264,28 @@ void Model::run_triggers() {
     triggers_left -= count;
     idle_count = count == 0 ? idle_count + 1 : 0;
   }
+  if (rules_.fires_large_stops_in_backlog && (triggers_left == 0 || steps_.total >= 8'192)) fire_large_stops();
 }
 
 // Returns the match steps taken.
 int64_t Model::run_account_triggers(AccountIndex account, const std::vector<Group>& closing_groups) {
   std::vector<PlaceOrder> due;
   for (const auto& [id, open] : traders_[account].triggers) {
-    if (!open.is_dormant && !open.is_unfilled && is_due(open, listings_[open.order.market].mark))
+    const Listing& listing = listings_[open.order.market];
+    const bool is_closing_stop = open.order.reduce_only && open.order.trigger != TriggerType::take_profit &&
+                                 std::ranges::count(closing_groups, get_group(account, open.order.market)) > 0;
+    if (!open.is_dormant && !open.is_unfilled &&
+        (is_due(open, listing.mark) || (is_closing_stop && is_due(open, listing.report))))
       due.push_back(open.order);
   }
   work_.liquidation -= count_orders(account, true);
   const StepCounts old_steps = steps_;
   steps_.shared = 0;
+  if (rules_.limits_forced_closes) {
+    std::vector<MarketId> markets;
+    for (const auto& [market, holding] : traders_[account].holdings) markets.push_back(market);
+    last_turn_step_ = steps_.total + get_turn_steps(account, markets);
+  }
   for (const PlaceOrder& order : due) {
     const Group group = get_group(account, order.market);
     const Integer opposing = -to_sign(order.side) * get_holding(account, order.market).size;
@@ -234,12 +294,10 @@ int64_t Model::run_account_triggers(AccountIndex account, const std::vector<Grou
     const bool is_at_risk =
         std::ranges::count(closing_groups, group) > 0 || get_equity(account, group) < get_maintenance(account, group);
     if (is_suspended(order.market) && !(only_reduces && is_at_risk)) continue;
-    // An earlier order may have closed the position, which cancels or disarms the reduce-only ones.
-    if (finish_trigger_cancel(account, order.client_order_id)) continue;
-    if (const OpenOrder* open = find_order(account, order.client_order_id); open != nullptr && !open->is_unfilled)
-      fire_trigger(account, order.client_order_id);
+    fire_remaining_trigger(account, order.client_order_id);
   }
   steps_.shared = old_steps.shared;
+  last_turn_step_ = INT64_MAX;
   return steps_.total - old_steps.total;
 }
 

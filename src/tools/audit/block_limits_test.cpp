@@ -63,6 +63,31 @@ TEST_F(BlockLimits, SweepsAndFillOrKillChecksRunOutOfSteps) {
   EXPECT_GT(cancel_counts_[CancelReason::match_limit], 10);
 }
 
+TEST_F(BlockLimits, LargeStopsPassABacklog) {
+  const auto place_stop = [&](TraderIndex trader, int64_t size, int64_t trigger_price, bool reduce_only) {
+    PlaceOrder stop = make_order(size, 9'500);
+    stop.trigger = TriggerType::stop;
+    stop.trigger_price = Price(trigger_price);
+    stop.reduce_only = reduce_only;
+    apply_order(trader, stop);
+  };
+  for (TraderIndex trader = 0; trader < 40; ++trader) {
+    for (int count = 0; count < 256; ++count) place_stop(trader, -1'000'000, 9'999, /*reduce_only=*/false);
+  }
+  // Traders 40 and 41 have under 1,000 USD for their stop.
+  for (TraderIndex trader = 40; trader < 48; ++trader) {
+    const int64_t size = 500 + 300 * (trader - 40);
+    execute_trade(trader, trader + 8, size);
+    place_stop(trader, -size, 9'950, /*reduce_only=*/true);
+  }
+  for (TraderIndex maker = 56; maker < 60; ++maker) apply_order(maker, make_order(4'000, 9'890));
+  advance_block();
+  set_price(9'900);
+  advance_block();
+  for (TraderIndex trader = 40; trader < 48; ++trader)
+    EXPECT_EQ(exchange_.get_account_view(trader).open_orders.empty(), trader >= 42) << trader;
+}
+
 TEST_F(BlockLimits, AnEmptiedAccountLosesItsOrdersAndSettingsInItsTurn) {
   constexpr TraderIndex trader = 5;
   for (MarketId market = 0; market < listed_count; ++market) apply_order(trader, SetLeverage{market, 2});
