@@ -26,7 +26,7 @@ export interface StatementOptions {
   readonly chainId: string;
   readonly observerUrl: string;
   readonly viewerKey: ViewerKey;
-  /** Leaves out earlier epochs. The default is 1. */
+  /** Leaves out earlier epochs. The default is 1. Above that, the epochs before each market's first fill are proven complete. */
   readonly fromEpoch?: number;
   /** Hides each lookup among half as many to this many other outputs. From 1 to 1,024; the default is 4. */
   readonly bucketSize?: number;
@@ -259,6 +259,21 @@ async function verifyEpochStart(
     );
 }
 
+/** Each proof covers its whole epoch, because a start at the last entry's height would show the observer its output. */
+async function proveAbsences(observer: ObserverClient, summary: IndexSummary, scans: EpochScan[]): Promise<void> {
+  const { firstHeight, tip } = summary;
+  let height = 0n;
+  for (const scan of scans) {
+    const announcementHeight = observer.verifier.getAnnouncementHeight(scan.epoch) ?? 0n;
+    if (height <= announcementHeight) height = announcementHeight + 1n;
+    if (height < firstHeight) {
+      await verifyEpochStart(observer, firstHeight, tip.header, scan.epoch);
+      height = firstHeight;
+    }
+    height = await scan.proveAbsence(height);
+  }
+}
+
 async function scanEpochs(observer: ObserverClient, options: StatementOptions): Promise<Statement> {
   const { fromEpoch = 1 } = options;
   const summary = await observer.fetchValue(IndexSummary, `index?from=${fromEpoch}`);
@@ -266,21 +281,16 @@ async function scanEpochs(observer: ObserverClient, options: StatementOptions): 
   await observer.verifyCertificate(summary.tip);
   const entries: StatementEntry[] = [];
   const positionSizes = new Map<number, bigint>();
-  const getStartHeight = (epoch: number) => (observer.verifier.getAnnouncementHeight(epoch) ?? 0n) + 1n;
-  let unprovenHeight = getStartHeight(fromEpoch);
-  let unprovenScans: EpochScan[] = [];
-  const proveAbsence = async (scan: EpochScan, height: bigint) => {
-    const { firstHeight, tip } = summary;
-    if (height < firstHeight && (scan.entries.at(-1)?.height ?? 0n) < firstHeight)
-      await verifyEpochStart(observer, firstHeight, tip.header, scan.epoch);
-    return scan.proveAbsence(height < firstHeight ? firstHeight : height);
-  };
+  const scans: EpochScan[] = [];
+  // The last epoch with an entry whose balance or position follows from nothing, which an omission would not show in.
+  let uncheckedEpoch = fromEpoch;
   for (let epoch = fromEpoch; epoch <= summary.tip.header.epoch; ++epoch) {
     const scan = new EpochScan(observer, summary, epoch, options);
     await scan.checkBucketSize();
     await scan.findEntries();
     for (const entry of scan.entries) {
       const previousBalance = entries.at(-1)?.balance ?? (fromEpoch === 1 ? 0n : undefined);
+      if (previousBalance === undefined) uncheckedEpoch = epoch;
       if (previousBalance !== undefined && previousBalance + entry.amount !== entry.balance) {
         throw new VerificationError(`a note before height ${entry.height} was omitted: the balance does not add up`);
       }
@@ -288,6 +298,7 @@ async function scanEpochs(observer: ObserverClient, options: StatementOptions): 
       if (entry.kind === "fill") {
         const previousSize = positionSizes.get(entry.market) ?? (fromEpoch === 1 ? 0n : undefined);
         const change = entry.side === "buy" ? entry.size : -entry.size;
+        if (previousSize === undefined) uncheckedEpoch = epoch;
         if (previousSize !== undefined && previousSize + change !== entry.positionSize) {
           throw new VerificationError(`a note before height ${entry.height} was omitted: the position does not add up`);
         }
@@ -295,15 +306,14 @@ async function scanEpochs(observer: ObserverClient, options: StatementOptions): 
       }
       entries.push(entry);
     }
-    if (options.provesCompleteness === true) {
-      unprovenHeight = await proveAbsence(scan, scan.entries.at(-1)?.height ?? unprovenHeight);
-    } else if (options.trustsObserver !== true) {
-      // A start at the last entry's height would show the observer its output.
-      if (scan.entries.length > 0) [unprovenHeight, unprovenScans] = [getStartHeight(epoch), []];
-      unprovenScans.push(scan);
-    }
+    scans.push(scan);
   }
-  for (const scan of unprovenScans) unprovenHeight = await proveAbsence(scan, unprovenHeight);
+  const lastEntryEpoch = entries.at(-1)?.epoch ?? fromEpoch;
+  const needsProof = ({ epoch }: EpochScan) =>
+    options.provesCompleteness === true ||
+    epoch < uncheckedEpoch ||
+    (options.trustsObserver !== true && epoch >= lastEntryEpoch);
+  await proveAbsences(observer, summary, scans.filter(needsProof));
   return { height: summary.tip.header.height, timeMs: summary.tip.header.timeMs, entries };
 }
 

@@ -7,7 +7,7 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test } from "node:test";
 
-import { decode, encode, readStatement } from "@tuvalo/sdk";
+import { decode, deriveKeys, encode, generatePhrase, readStatement } from "@tuvalo/sdk";
 
 import { Devnet, runTuvalo, waitUntil } from "../../../tests/harness/devnet.js";
 import { IndexSummary, LookupReply } from "../dist/schema/statement.js";
@@ -32,8 +32,8 @@ test("C12: an epoch's last fill that an observer omits shows in the next positio
   const keys = await readKeys(devnet, 0);
   const buyer = await connectTrader(context, devnet, keys);
   const seller = await connectTrader(context, devnet, await readKeys(devnet, 1));
-  const readFrom = (observerUrl) =>
-    readStatement({ chainId, observerUrl, viewerKey: keys.viewerKey, provesCompleteness: false });
+  const readFrom = (observerUrl, options) =>
+    readStatement({ chainId, observerUrl, viewerKey: keys.viewerKey, provesCompleteness: false, ...options });
   let clientOrderId = 0n;
   const fills = await waitUntil("fills lie in two epochs", async () => {
     const order = { clientOrderId: ++clientOrderId, market: 0, price: 100n, size: 1n };
@@ -49,16 +49,38 @@ test("C12: an epoch's last fill that an observer omits shows in the next positio
     return found[0].epoch < found.at(-1).epoch && found;
   });
 
+  const proofTargets = [];
+  let omittedHeights = [fills.at(-2).height];
   const proxy = createServer(async (request, response) => {
+    if (request.url.startsWith("/v1/raw/buckets")) proofTargets.push(request.url.replace(/&count.*/, ""));
     const body = request.method === "POST" ? Buffer.concat(await request.toArray()) : undefined;
     const upstream = await fetch(observers[0].http_url + request.url, { method: request.method, body });
     const bytes = new Uint8Array(await upstream.arrayBuffer());
-    const isKept = (proven) => proven.header.height !== fills.at(-2).height;
+    const isKept = (proven) => !omittedHeights.includes(proven.header.height);
     response.end(body === undefined ? bytes : encode(LookupReply, decode(LookupReply, bytes).filter(isKept)));
   });
   await once(proxy.listen(0, "127.0.0.1"), "listening");
   context.after(() => proxy.close().closeAllConnections());
-  await assert.rejects(readFrom(`http://127.0.0.1:${proxy.address().port}`), /the position does not add up/);
+  const proxyUrl = `http://127.0.0.1:${proxy.address().port}`;
+  await assert.rejects(readFrom(proxyUrl), /the position does not add up/);
+
+  await context.test("C87: it shows in a statement that starts with that epoch too", async () => {
+    await assert.rejects(readFrom(proxyUrl, { fromEpoch: fills.at(-2).epoch }), /omitted/);
+  });
+
+  await context.test("S13: a proof of completeness starts at the same heights for another account", async () => {
+    omittedHeights = [];
+    const listTargets = async (viewerKey) => {
+      proofTargets.length = 0;
+      await readFrom(proxyUrl, { viewerKey, provesCompleteness: true });
+      return [...proofTargets];
+    };
+    const ownTargets = await listTargets(keys.viewerKey);
+    // The chain has grown in between.
+    const otherTargets = await listTargets(deriveKeys(generatePhrase()).viewerKey);
+    assert.ok(ownTargets.length > 0);
+    assert.deepEqual(otherTargets.slice(0, ownTargets.length), ownTargets);
+  });
 });
 
 test("C38: an observer that starts with an epoch proves that an account has no entry in it", async (context) => {

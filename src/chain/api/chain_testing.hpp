@@ -55,6 +55,8 @@ class TestAccount {
 
   const crypto::TraderKeys keys;
   bool pays_fees = true;
+  protocol::MarketId market = 0;  // of the next fills
+  std::map<protocol::MarketId, protocol::Size> positions;
   std::vector<protocol::Note> notes;
   std::map<protocol::Epoch, uint64_t> note_counts;
 };
@@ -123,7 +125,8 @@ class SyntheticChain : public protocol::TestChain {
         chain_id, epoch.value, get_secret(epoch), account.keys.get_account_id(), account.keys.stealth_public_keys);
     protocol::Note note{.price = protocol::Price(1 + random_() % 100'000), .size = protocol::Size(1 + random_() % 100)};
     note.fee = protocol::Money(account.pays_fees ? 1 + random_() % 1000 : 0);
-    note.position_size = note.size + (account.notes.empty() ? protocol::Size(0) : account.notes.back().position_size);
+    note.market = account.market;
+    note.position_size = account.positions[account.market] += note.size;
     note.amount = -note.fee;
     note.balance = note.amount + (account.notes.empty() ? protocol::Money(0) : account.notes.back().balance);
     note.client_order_id = account.notes.size() + 1;

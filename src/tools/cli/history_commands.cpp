@@ -172,6 +172,12 @@ Result<> print_disclosed_trade(const VerifyOptions& options) {
   object["message"] = disclosure.claim.message;
   object["chain_id"] = to_hex(disclosure.chain_id);
   std::cout << object << '\n';
+  if (const protocol::MarketId market = trade.entry.note.market; trade.markets.find_market(market) == nullptr) {
+    fmt::print(stderr,
+               "Market {} was listed after the genesis, and {} does not prove its name and units, so the fill is in "
+               "ticks and lots. Use an observer with the whole chain for the rest.\n",
+               market, options.url);
+  }
   return {};
 }
 

@@ -130,6 +130,29 @@ TEST_F(RangeTest, AProofFindsOmittedEntriesThatLeaveTheBalance) {
   EXPECT_THAT(result.error().message, HasSubstr("it omitted"));
 }
 
+TEST_F(RangeTest, NoticesAnOmittedFillBeforeAMarketsFirstFillInTheRange) {
+  for (const bool has_earlier_position : {false, true}) {
+    TestAccount trader(has_earlier_position ? 3 : 4);
+    trader.pays_fees = false;
+    const auto add_epoch = [&](protocol::MarketId market) {
+      trader.market = market;
+      chain.add_block({{&trader}, 8, {}, true});
+    };
+    add_epoch(has_earlier_position ? 1 : 0);
+    for (int count = 0; count < 5; ++count) add_epoch(0);
+    const TimeRange range{get_time_ms(chain.get_height().value + 1)};
+    add_epoch(1);
+    add_epoch(1);
+    chain.add_block({});
+    observer.poll_upstream();
+    const std::vector<Entry> entries = require_value(read_range(trader, range));
+    ASSERT_EQ(entries.size(), 2);
+    const auto result = read_range(trader, range, {}, omit_entries(std::span(entries).first(1)));
+    ASSERT_FALSE(result);
+    EXPECT_THAT(result.error().message, HasSubstr("the position does not add up"));
+  }
+}
+
 TEST(ExportTest, SeparatesProfitFeesAndFunding) {
   using protocol::Money;
   const std::array entries{Entry{.note = {.fee = Money(250'000), .amount = Money(2'750'000)}},

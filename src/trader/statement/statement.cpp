@@ -17,29 +17,35 @@ constexpr size_t max_open_epoch_count = 256;
 // A completeness proof is per height, where a short prefix already leaves few outputs.
 constexpr uint8_t completeness_bit_count = 8;
 
-// What a saved statement has proven.
-TUVALO_NAMED_ENUM(SavedProof, none, completeness, newest_entries)
+// What a saved statement has proven. With the last two, a CompletePrefix follows the entries.
+TUVALO_NAMED_ENUM(SavedProof, none, completeness, newest_entries, prefix, prefix_and_newest_entries)
+
+const Entry* find_last_entry(const Statement& statement, Epoch epoch) {
+  const auto end = std::ranges::upper_bound(statement.entries, epoch, {}, &Entry::epoch);
+  return end != statement.entries.begin() && std::prev(end)->epoch == epoch ? &*std::prev(end) : nullptr;
+}
+
+uint64_t count_entries(const Statement& statement, Epoch epoch) {
+  const Entry* last = find_last_entry(statement, epoch);
+  return last != nullptr ? last->note_index + 1 : 0;
+}
 
 class Updater {
  public:
   Updater(Statement& statement, const crypto::ViewerKey& key, api::ApiClient& observer, const UpdateOptions& options,
-          protocol::CommitteePtr trusted)
-      : statement_(statement),
-        key_(key),
-        observer_(observer),
-        options_(options),
-        chain_(observer, std::move(trusted)) {}
+          std::shared_ptr<ChainReader> chain)
+      : statement_(statement), key_(key), observer_(observer), options_(options), chain_(std::move(chain)) {}
 
-  Result<> update_entries() {
+  Result<> update_entries(Height min_height) {
     const Epoch start_epoch = std::max(statement_.epoch_info.epoch, statement_.first_epoch);
     summary_ = TUVALO_TRY(observer_.get_index_summary(start_epoch));
     const protocol::ResultHeader& tip = summary_.tip.header;
-    if (tip.height < statement_.height) {
-      return make_error("it is at height {}, behind the saved statement at {}", tip.height, statement_.height);
-    }
+    if (tip.height < min_height)
+      return make_error("it is at height {}, behind the saved statement at {}", tip.height, min_height);
     TUVALO_TRY(check_observer_holds(start_epoch));
-    TUVALO_TRY(chain_.verify_certificate(summary_.tip));
-    statement_.is_proven_complete = false;
+    TUVALO_TRY(chain_->verify_certificate(summary_.tip));
+    if (std::exchange(statement_.is_proven_complete, false))
+      statement_.complete_prefix = {statement_.height, statement_.epoch_info};
     if (!options_.on_entry) {
       statement_.entry_count = statement_.entries.size();
       statement_.positions.clear();
@@ -48,13 +54,16 @@ class Updater {
     TUVALO_TRY(scan_epochs(start_epoch));
     bool has_newest_entries = options_.proves_completeness;
     if (options_.proves_completeness) {
-      TUVALO_TRY(prove_completeness(start_epoch));
+      TUVALO_TRY(prove_epochs(start_epoch, tip.epoch + 1, statement_.height + 1));
+      statement_.complete_prefix.reset();
     } else if (!options_.trusts_observer) {
       has_newest_entries = TUVALO_TRY(prove_newest_entries(start_epoch));
     }
     if (statement_.markets.get_height() == Height(0)) statement_.markets = api::MarketDirectory(*statement_.genesis);
     TUVALO_TRY(update_markets(statement_.markets, observer_, summary_.tip.header));
-    statement_.epoch_info = TUVALO_TRY(chain_.get_committee(tip.epoch))->get_info();
+    const protocol::CommitteePtr last_committee = TUVALO_TRY(chain_->get_committee(tip.epoch));
+    if (!options_.proves_completeness) TUVALO_TRY(extend_complete_prefix(find_unchecked_epoch()));
+    statement_.epoch_info = last_committee->get_info();
     statement_.height = tip.height;
     statement_.time_ms = tip.time_ms;
     statement_.is_proven_complete = options_.proves_completeness;
@@ -66,19 +75,24 @@ class Updater {
   Result<> stream_range(TimeRange range, EntryHandler on_entry) {
     summary_ = TUVALO_TRY(observer_.get_index_summary(statement_.first_epoch));
     const protocol::Hashed<protocol::ResultHeader>& tip = summary_.tip.header;
-    TUVALO_TRY(chain_.verify_certificate(summary_.tip));
+    TUVALO_TRY(chain_->verify_certificate(summary_.tip));
     statement_.markets = api::MarketDirectory(*statement_.genesis);
     TUVALO_TRY(update_markets(statement_.markets, observer_, tip));
     range_ = range;
     on_entry_ = std::move(on_entry);
     // An epoch starts after its announcement, so the one before the last announced may reach into the range.
-    const Epoch announced_epoch = std::min(chain_.find_last_epoch_announced_before(range.first_ms), tip.epoch);
+    const Epoch announced_epoch = std::min(chain_->find_last_epoch_announced_before(range.first_ms), tip.epoch);
     const Epoch first_range_epoch = std::max(announced_epoch, statement_.first_epoch + 1) - 1;
     const Epoch start_epoch = TUVALO_TRY(find_range_start(announced_epoch));
     TUVALO_TRY(check_observer_holds(start_epoch));
     TUVALO_TRY(scan_epochs(start_epoch));
-    if (options_.proves_completeness || !options_.trusts_observer)
-      TUVALO_TRY(prove_range(std::max(first_range_epoch, start_epoch)));
+    const Epoch first_proof_epoch = std::max(first_range_epoch, start_epoch);
+    if (!options_.proves_completeness) {
+      std::erase_if(openings_, [&](const auto& opening) { return opening.second.epoch <= first_proof_epoch; });
+      TUVALO_TRY(check_opening_positions(start_epoch));
+      TUVALO_TRY(prove_epochs(first_proof_epoch, find_unchecked_epoch(), Height(1)));
+    }
+    if (options_.proves_completeness || !options_.trusts_observer) TUVALO_TRY(prove_range(first_proof_epoch));
     statement_.height = tip.height;
     statement_.time_ms = tip.time_ms;
     statement_.is_proven_complete = options_.proves_completeness;
@@ -87,6 +101,13 @@ class Updater {
   }
 
  private:
+  // The position before a market's first fill, which no entry read so far confirms.
+  struct Opening {
+    Epoch epoch;
+    Height height;
+    __int128 position = 0;
+  };
+
   Result<> check_observer_holds(Epoch epoch) const {
     if (summary_.first_epoch <= epoch || summary_.first_height <= statement_.height + 1) return {};
     return make_error("it holds no epoch before {0}: use an observer with the whole chain, or start at epoch {0}",
@@ -137,20 +158,65 @@ class Updater {
   // Proves that the range has no note after the last one found of each epoch from `epoch` on, or without
   // `proves_completeness` after the last of all. An entry after the range needs no such proof for its own epoch.
   Result<> prove_range(Epoch epoch) {
-    const protocol::ResultHeader& tip = summary_.tip.header;
     if (!options_.proves_completeness && !statement_.entries.empty())
       epoch = std::max(epoch, statement_.entries.back().epoch);
-    Epoch last_epoch = tip.epoch;
+    Epoch last_epoch = summary_.tip.header.epoch;
     if (range_.last_ms < INT64_MAX)
-      last_epoch = std::min(last_epoch, chain_.find_last_epoch_announced_before(range_.last_ms + 1));
+      last_epoch = std::min(last_epoch, chain_->find_last_epoch_announced_before(range_.last_ms + 1));
     if (has_passed_range()) last_epoch = std::min(last_epoch, statement_.entries.back().epoch - 1);
-    for (Height height(1); epoch <= last_epoch && height <= tip.height; ++epoch) {
-      height = std::max(height, chain_.get_announcement_height(epoch) + 1);
-      const Entry* last = find_last_entry(epoch);
-      if (last != nullptr && options_.proves_completeness) height = std::max(height, last->height);
-      if (height < summary_.first_height && TUVALO_TRY(holds_epoch_start(epoch))) height = summary_.first_height;
-      height = TUVALO_TRY(prove_absence(epoch, height));
+    TUVALO_TRY(prove_epochs(epoch, last_epoch + 1, Height(1)));
+    return {};
+  }
+
+  // Compares each opening with the last fill before the range, and erases those that it could compare. It reads the
+  // epochs before `start_epoch` by doubling distances, which costs far less than a proof for each block of the range.
+  Result<> check_opening_positions(Epoch start_epoch) {
+    const Epoch first_epoch = std::max(statement_.first_epoch, summary_.first_epoch);
+    const UpdateOptions lookup_options{.bucket_size = options_.bucket_size};
+    for (uint32_t distance = 0; !openings_.empty(); distance = std::max(1U, 2 * distance)) {
+      const Epoch epoch = start_epoch - std::min(distance, (start_epoch - std::min(first_epoch, start_epoch)).value);
+      std::map<protocol::MarketId, protocol::Size> positions;
+      Statement earlier{.first_epoch = epoch};
+      Updater reader(earlier, key_, observer_, lookup_options, chain_);
+      reader.summary_ = summary_;
+      reader.range_ = {0, range_.first_ms - 1};
+      reader.on_entry_ = [&](const Entry& entry, const api::MarketDirectory& /*markets*/) {
+        if (entry.note.kind == protocol::NoteKind::fill) positions[entry.note.market] = entry.note.position_size;
+      };
+      TUVALO_TRY(reader.scan_epochs(epoch));
+      for (const auto& [market, opening] : std::exchange(openings_, {})) {
+        if (epoch > Epoch(1) && !positions.contains(market)) {
+          openings_.emplace(market, opening);
+        } else if (positions[market].value != opening.position) {
+          return make_position_error(opening.height);
+        }
+      }
+      if (epoch <= first_epoch) break;
     }
+    return {};
+  }
+
+  // The last epoch with an entry whose balance or position follows from nothing. A run at the end of an earlier epoch
+  // could be omitted unnoticed.
+  Epoch find_unchecked_epoch() const {
+    const bool has_unchecked_balance = statement_.first_epoch > Epoch(1) && !statement_.entries.empty();
+    Epoch epoch = has_unchecked_balance ? statement_.entries.front().epoch : Epoch(0);
+    for (const auto& [market, opening] : openings_) epoch = std::max(epoch, opening.epoch);
+    return epoch;
+  }
+
+  // Proves the epochs before `end_epoch` complete. They can precede the trusted one, so it replaces `chain_`.
+  Result<> extend_complete_prefix(Epoch end_epoch) {
+    const std::optional<CompletePrefix>& prefix = statement_.complete_prefix;
+    const Epoch start_epoch = prefix ? prefix->epoch_info.epoch : statement_.first_epoch;
+    if (end_epoch <= start_epoch) return {};
+    chain_ = std::make_shared<ChainReader>(
+        observer_,
+        TUVALO_TRY(prefix ? protocol::Committee::create(statement_.genesis->compute_chain_id(), prefix->epoch_info)
+                          : protocol::create_genesis_committee(*statement_.genesis)));
+    TUVALO_TRY(chain_->verify_certificate(summary_.tip));
+    const Height end_height = TUVALO_TRY(prove_epochs(start_epoch, end_epoch, prefix ? prefix->height + 1 : Height(1)));
+    statement_.complete_prefix = {end_height - 1, TUVALO_TRY(chain_->get_committee(end_epoch))->get_info()};
     return {};
   }
 
@@ -163,25 +229,15 @@ class Updater {
     return *channel;
   }
 
-  const Entry* find_last_entry(Epoch epoch) const {
-    const auto end = std::ranges::upper_bound(statement_.entries, epoch, {}, &Entry::epoch);
-    return end != statement_.entries.begin() && std::prev(end)->epoch == epoch ? &*std::prev(end) : nullptr;
-  }
-
-  uint64_t count_entries(Epoch epoch) const {
-    const Entry* last = find_last_entry(epoch);
-    return last != nullptr ? last->note_index + 1 : 0;
-  }
-
   Result<EpochScan> make_scan(Epoch epoch) {
-    const protocol::CommitteePtr committee = TUVALO_TRY(chain_.get_committee(epoch));
+    const protocol::CommitteePtr committee = TUVALO_TRY(chain_->get_committee(epoch));
     EpochScan scan{committee, TUVALO_TRY(derive_channel(*committee))};
     scan.bucket_size = static_cast<double>(summary_.output_counts[epoch]);
     for (; scan.bucket_size > options_.bucket_size && scan.bit_count < api::TagPrefix::max_bit_count;
          ++scan.bit_count) {
       scan.bucket_size /= 2;
     }
-    scan.next_index = count_entries(epoch);
+    scan.next_index = count_entries(statement_, epoch);
     return scan;
   }
 
@@ -219,7 +275,8 @@ class Updater {
       for (const auto& [index, entry] : std::exchange(scan.found, {})) {
         TUVALO_TRY(check_balance(entry));
         TUVALO_TRY(advance_position(entry));
-        if ((on_entry_ || options_.on_entry) && find_last_entry(entry.epoch) != nullptr) statement_.entries.pop_back();
+        if ((on_entry_ || options_.on_entry) && find_last_entry(statement_, entry.epoch) != nullptr)
+          statement_.entries.pop_back();
         statement_.entries.push_back(entry);
         if (options_.on_entry) options_.on_entry(statement_.entry_count, entry);
         ++statement_.entry_count;
@@ -240,6 +297,10 @@ class Updater {
     return make_error("it omitted a note before height {}: the balance does not add up", entry.height);
   }
 
+  static tl::unexpected<Error> make_position_error(Height height) {
+    return make_error("it omitted a note before height {}: the position does not add up", height);
+  }
+
   // A fill can leave the balance as it was, but never the position.
   Result<> advance_position(const Entry& entry) {
     const protocol::Note& note = entry.note;
@@ -247,8 +308,9 @@ class Updater {
     const bool is_known = statement_.positions.contains(note.market) || has_every_position_;
     const __int128 change = note.side == protocol::Side::buy ? note.size.value : -__int128{note.size.value};
     protocol::Size& position = statement_.positions[note.market];
-    if (is_known && position.value + change != note.position_size.value)
-      return make_error("it omitted a note before height {}: the position does not add up", entry.height);
+    if (is_known && position.value + change != note.position_size.value) return make_position_error(entry.height);
+    if (!is_known && std::cmp_greater_equal(entry.time_ms, range_.first_ms))
+      openings_[note.market] = {entry.epoch, entry.height, note.position_size.value - change};
     position = note.position_size;
     return {};
   }
@@ -268,15 +330,15 @@ class Updater {
     return header.epoch < epoch || (header.epoch == epoch && public_result.is_epoch_start);
   }
 
-  Result<> prove_completeness(Epoch epoch) {
-    const protocol::ResultHeader& tip = summary_.tip.header;
-    for (Height height = statement_.height + 1; epoch <= tip.epoch && height <= tip.height; ++epoch) {
-      if (const Entry* last = find_last_entry(epoch)) height = std::max(height, last->height);
-      if (statement_.first_epoch > Epoch(1)) height = std::max(height, chain_.get_announcement_height(epoch) + 1);
+  // Proves that no note from `height` on follows the last one of each epoch from `epoch` to before `end_epoch`, and
+  // returns the height after them. A start at that note's height would show the observer its output.
+  Result<Height> prove_epochs(Epoch epoch, Epoch end_epoch, Height height) {
+    for (; epoch < end_epoch && height <= summary_.tip.header.height; ++epoch) {
+      height = std::max(height, chain_->get_announcement_height(epoch) + 1);
       if (height < summary_.first_height && TUVALO_TRY(holds_epoch_start(epoch))) height = summary_.first_height;
       height = TUVALO_TRY(prove_absence(epoch, height));
     }
-    return {};
+    return height;
   }
 
   // The proof starts with the last entry's epoch, because a start at its height would show the observer its output.
@@ -284,8 +346,8 @@ class Updater {
   Result<bool> prove_newest_entries(Epoch epoch) {
     if (!statement_.entries.empty()) epoch = std::max(epoch, statement_.entries.back().epoch);
     const Height proven_height = statement_.has_newest_entries ? statement_.height : Height(0);
-    Height height = std::max(proven_height, chain_.get_announcement_height(epoch)) + 1;
-    if (const Entry* last = find_last_entry(epoch); last != nullptr && height == Height(1)) {
+    Height height = std::max(proven_height, chain_->get_announcement_height(epoch)) + 1;
+    if (const Entry* last = find_last_entry(statement_, epoch); last != nullptr && height == Height(1)) {
       // An earlier call verified this proof. Any height up to the last entry's is a sound start.
       const auto proofs = TUVALO_TRY(observer_.get_epoch_proofs(epoch, 1));
       if (!proofs.empty() && proofs.front().certificate.header.height < last->height)
@@ -330,8 +392,8 @@ class Updater {
   // after the epoch or the range. Its validators may have left, so their certificates do not suffice: the headers must
   // lead to one in the tip's history.
   Result<Height> prove_absence(Epoch epoch, Height height) {
-    const crypto::StealthChannel channel = TUVALO_TRY(derive_channel(*TUVALO_TRY(chain_.get_committee(epoch))));
-    const crypto::StealthTag tag = channel.derive_tag(count_entries(epoch));
+    const crypto::StealthChannel channel = TUVALO_TRY(derive_channel(*TUVALO_TRY(chain_->get_committee(epoch))));
+    const crypto::StealthTag tag = channel.derive_tag(count_entries(statement_, epoch));
     const api::TagPrefix prefix = api::TagPrefix::from_tag(tag, completeness_bit_count);
     const Height end_height = summary_.tip.header.height + 1;
     std::optional<Height> next_epoch_height;
@@ -340,7 +402,7 @@ class Updater {
       const api::CompleteBuckets reply =
           TUVALO_TRY(observer_.get_complete_buckets(height, std::min(count, (end_height - height).value), prefix));
       if (reply.buckets.empty()) return make_error("it omitted height {}", height);
-      TUVALO_TRY(chain_.verify_certificate({reply.buckets.back().header, reply.last_signatures}));
+      TUVALO_TRY(chain_->verify_certificate({reply.buckets.back().header, reply.last_signatures}));
       for (const api::CompleteBucket& bucket : reply.buckets) {
         if (previous_root && bucket.header.previous_root != previous_root) {
           return make_error("the result of height {} is not in the certified chain", bucket.header.height - 1);
@@ -352,7 +414,8 @@ class Updater {
         TUVALO_TRY(api::check_complete_bucket(bucket, prefix));
         const bool is_after_range = std::cmp_greater(bucket.header.time_ms, range_.last_ms);
         if (!is_after_range && std::ranges::count(bucket.outputs, tag, &crypto::StealthOutput::tag) > 0) {
-          return make_error("it omitted note {} of epoch {}, at height {}", count_entries(epoch), epoch, height);
+          return make_error("it omitted note {} of epoch {}, at height {}", count_entries(statement_, epoch), epoch,
+                            height);
         }
         if (++height == end_height || ((next_epoch_height || is_after_range) && !bucket.outputs.empty())) {
           TUVALO_TRY(check_in_history(bucket));
@@ -367,10 +430,11 @@ class Updater {
   const crypto::ViewerKey& key_;
   api::ApiClient& observer_;
   const UpdateOptions& options_;
-  ChainReader chain_;
+  std::shared_ptr<ChainReader> chain_;
   api::IndexSummary summary_;
   std::deque<EpochScan> scans_;
   bool has_every_position_ = statement_.first_epoch == Epoch(1);  // an absent one is zero
+  std::map<protocol::MarketId, Opening> openings_;
   TimeRange range_;
   EntryHandler on_entry_;  // set only for a range
 };
@@ -378,6 +442,8 @@ class Updater {
 // Whether a proof needs blocks of epochs before the statement's own.
 bool needs_restart(const Statement& statement, const UpdateOptions& options) {
   if (options.proves_completeness) return !statement.is_proven_complete;
+  // The first update failed, perhaps because its first epochs lack a note.
+  if (statement.first_epoch > Epoch(1) && statement.height == Height(0)) return true;
   if (options.trusts_observer || statement.has_newest_entries) return false;
   return statement.epoch_info.epoch > (statement.entries.empty() ? Epoch(0) : statement.entries.back().epoch);
 }
@@ -392,16 +458,36 @@ Result<> update_from_observer(Statement& statement, const crypto::ViewerKey& key
   protocol::Genesis genesis =
       TUVALO_TRY(fetch_genesis(observer, statement.genesis ? statement.genesis->compute_chain_id() : options.chain_id));
   const protocol::ChainId chain_id = genesis.compute_chain_id();
+  const Height min_height =
+      std::max(statement.height, statement.entries.empty() ? Height(0) : statement.entries.back().height);
+  // With `on_entry`, the statement lacks the entries from which to resume in the middle.
+  const std::optional<CompletePrefix> prefix = options.on_entry ? std::nullopt : statement.complete_prefix;
   bool is_restarted = !statement.genesis || needs_restart(statement, options);
-  if (is_restarted && statement.height > Height(0) && !options.proves_completeness)
-    is_restarted =
-        TUVALO_TRY(observer.get_index_summary(statement.epoch_info.epoch)).first_epoch <= statement.first_epoch;
-  if (is_restarted) {
+  if (is_restarted && statement.height > Height(0) && !options.proves_completeness) {
+    is_restarted = TUVALO_TRY(observer.get_index_summary(statement.epoch_info.epoch)).first_epoch <=
+                   (prefix ? prefix->epoch_info.epoch : statement.first_epoch);
+  }
+  if (is_restarted && prefix) {
+    std::erase_if(statement.entries, [&](const Entry& entry) { return entry.height > prefix->height; });
+    statement.height = prefix->height;
+    statement.epoch_info = prefix->epoch_info;
+    statement.is_proven_complete = statement.has_newest_entries = true;
+  } else if (is_restarted) {
     const protocol::EpochInfo first_info = TUVALO_TRY(protocol::create_genesis_committee(genesis))->get_info();
     statement = {std::move(genesis), std::max(statement.first_epoch, Epoch(1)), first_info};
   }
-  protocol::CommitteePtr trusted = TUVALO_TRY(protocol::Committee::create(chain_id, statement.epoch_info));
-  return Updater(statement, key, observer, options, std::move(trusted)).update_entries();
+  auto chain =
+      std::make_shared<ChainReader>(observer, TUVALO_TRY(protocol::Committee::create(chain_id, statement.epoch_info)));
+  return Updater(statement, key, observer, options, std::move(chain)).update_entries(min_height);
+}
+
+// Every entry was proven when it was saved, so a statement that was read again must have them all.
+Result<> check_keeps_entries(const Statement& saved, const Statement& updated) {
+  for (const Entry& entry : saved.entries) {
+    if (count_entries(updated, entry.epoch) <= entry.note_index)
+      return make_error("it omitted note {} of epoch {}, which the saved statement has", entry.note_index, entry.epoch);
+  }
+  return {};
 }
 
 }  // namespace
@@ -418,16 +504,21 @@ void Entry::decode_from(Decoder& decoder) {
 }
 
 void Statement::encode_to(Encoder& encoder) const {
-  const SavedProof partial_proof = has_newest_entries ? SavedProof::newest_entries : SavedProof::none;
-  encoder.write(genesis, first_epoch, epoch_info, height, is_proven_complete ? SavedProof::completeness : partial_proof,
-                entries);
+  using enum SavedProof;
+  SavedProof proof = has_newest_entries ? newest_entries : none;
+  if (complete_prefix) proof = has_newest_entries ? prefix_and_newest_entries : prefix;
+  if (is_proven_complete) proof = completeness;
+  encoder.write(genesis, first_epoch, epoch_info, height, proof, entries);
+  if (proof >= prefix) encoder.write(*complete_prefix);
 }
 
 void Statement::decode_from(Decoder& decoder) {
-  SavedProof proof = SavedProof::none;
+  using enum SavedProof;
+  SavedProof proof = none;
   decoder.read(genesis, first_epoch, epoch_info, height, proof, entries);
-  is_proven_complete = proof == SavedProof::completeness;
-  has_newest_entries = proof != SavedProof::none;
+  is_proven_complete = proof == completeness;
+  has_newest_entries = proof != none && proof != prefix;
+  complete_prefix = proof >= prefix ? std::optional(decoder.read<CompletePrefix>()) : std::nullopt;
 }
 
 Result<> update_statement(Statement& statement, const crypto::ViewerKey& key, api::ApiClient& observer,
@@ -436,11 +527,12 @@ Result<> update_statement(Statement& statement, const crypto::ViewerKey& key, ap
   if (statement.genesis && options.chain_id && statement.genesis->compute_chain_id() != *options.chain_id) {
     return make_error("the saved statement belongs to the chain {}", to_hex(statement.genesis->compute_chain_id()));
   }
-  // A proof starts again from nothing unless the statement is proven already, so a failure must not replace either
-  // kind.
+  // A proof starts again from an earlier point unless the statement is proven already, so a failure must not replace
+  // either kind.
   std::optional<Statement> copy;
   if (statement.genesis && (options.proves_completeness || needs_restart(statement, options))) copy = statement;
-  const Result<> updated = update_from_observer(copy ? *copy : statement, key, observer, options);
+  Result<> updated = update_from_observer(copy ? *copy : statement, key, observer, options);
+  if (updated && copy) updated = check_keeps_entries(statement, *copy);
   if (!updated) return make_error("observer {}: {}", observer.get_url(), updated.error().message);
   if (copy) statement = std::move(*copy);
   return {};
@@ -451,8 +543,9 @@ Result<Statement> stream_range(const crypto::ViewerKey& key, api::ApiClient& obs
   TUVALO_TRY(check_options(options));
   const auto stream = [&]() -> Result<Statement> {
     Statement statement{TUVALO_TRY(fetch_genesis(observer, options.chain_id)), std::max(first_epoch, Epoch(1))};
-    protocol::CommitteePtr trusted = TUVALO_TRY(protocol::create_genesis_committee(*statement.genesis));
-    TUVALO_TRY(Updater(statement, key, observer, options, std::move(trusted)).stream_range(range, on_entry));
+    auto chain =
+        std::make_shared<ChainReader>(observer, TUVALO_TRY(protocol::create_genesis_committee(*statement.genesis)));
+    TUVALO_TRY(Updater(statement, key, observer, options, std::move(chain)).stream_range(range, on_entry));
     statement.entries.clear();
     return statement;
   };

@@ -1,7 +1,8 @@
 // Rebuilds an account's statement from its viewer key and an untrusted observer. Every entry is proven against a
 // certified root, an omitted note shows as a gap in the note indexes or in the running balance or position, and the
 // observer sees tag prefixes only. The cost follows the account's own notes and the blocks since the last one's epoch
-// began, plus a constant per epoch.
+// began, plus a constant per epoch. Where a statement starts after epoch 1, a first balance or position follows from
+// nothing, so the epochs before that entry are proven complete instead.
 #pragma once
 
 #include "api/api_client.hpp"
@@ -24,6 +25,13 @@ struct Entry {
   bool operator==(const Entry&) const = default;
 };
 
+// A point up to which a statement was proven complete. A later proof resumes from it.
+struct CompletePrefix {
+  protocol::Height height;
+  protocol::EpochInfo epoch_info;  // of `height` or of the next one
+  TUVALO_FIELDS(height, epoch_info)
+};
+
 struct Statement {
   std::optional<protocol::Genesis> genesis;  // absent until the first update
   protocol::Epoch first_epoch{1};            // earlier notes are left out
@@ -37,6 +45,7 @@ struct Statement {
   // Not saved. An update with UpdateOptions::on_entry needs both from the previous one.
   uint64_t entry_count = 0;
   std::map<protocol::MarketId, protocol::Size> positions{};
+  std::optional<CompletePrefix> complete_prefix{};  // absent if `is_proven_complete`
 
   void encode_to(Encoder& encoder) const;
   void decode_from(Decoder& decoder);
@@ -47,7 +56,7 @@ struct UpdateOptions {
   std::optional<protocol::ChainId> chain_id;
   // Each bucket holds between half this many and this many other outputs, on average.
   uint32_t bucket_size = 4;
-  // Also proves, height by height, that no note follows the last one of each epoch. This cost follows the chain.
+  // Also proves, height by height, that no note follows the last one of each epoch. This costs a proof for every block.
   bool proves_completeness = false;
   // Called whenever the statement has advanced and could be saved.
   std::function<void()> on_progress;
@@ -61,7 +70,7 @@ inline constexpr uint32_t max_bucket_size = 1024;
 
 // Extends `statement` to the observer's newest height. An error names the observer; the entries verified before it
 // stay in `statement`, and a later call resumes after them. With `proves_completeness`, an error leaves a statement
-// that was updated before as it was.
+// that was updated before as it was. No call removes an entry or lowers the height.
 [[nodiscard]] Result<> update_statement(Statement& statement, const crypto::ViewerKey& key, api::ApiClient& observer,
                                         const UpdateOptions& options = {});
 

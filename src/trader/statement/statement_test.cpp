@@ -227,6 +227,70 @@ TEST_F(StatementTest, NoticesAnOmittedFillThatLeftTheBalanceUnchanged) {
   EXPECT_THAT(get_error(omit_output(fetch_statement().entries[18].address)), HasSubstr("position does not add up"));
 }
 
+TEST_F(StatementTest, NoticesOmittedFirstEpochsOfAStatementThatStartsLater) {
+  const std::vector<Entry> entries = fetch_statement().entries;
+  const auto omit_epoch_3 = [&](const net::HttpRequest& request, net::HttpResponse& response) {
+    for (const Entry& entry : std::span(entries).subspan(6, 6)) omit_output(entry.address)(request, response);
+  };
+  for (const Epoch first_epoch : {Epoch(2), Epoch(3)}) {
+    Statement statement{.first_epoch = first_epoch};
+    EXPECT_THAT(update(statement, omit_epoch_3).error().message, HasSubstr("omitted note 0 of epoch 3"));
+    require_value(update(statement));
+    EXPECT_TRUE(std::ranges::equal(statement.entries, std::span(entries).subspan(6)));
+  }
+}
+
+TEST_F(StatementTest, ALaggingObserverRemovesNoSavedEntry) {
+  observer::TestObserver lagging(chain);
+  lagging.poll_upstream();
+  chain.add_block({{&account}, 8, {}, true});
+  chain.add_block({{&other}});
+  observer.poll_upstream();
+  api::ApiClient client = connect_directly(*lagging.api);
+  for (const bool proves_completeness : {false, true}) {
+    Statement statement;
+    require_value(update(statement, {}, {.trusts_observer = true}));
+    const Result<> updated =
+        update_statement(statement, account.keys.viewer_key, client, {.proves_completeness = proves_completeness});
+    ASSERT_FALSE(updated);
+    EXPECT_THAT(updated.error().message, HasSubstr("behind the saved statement"));
+    EXPECT_EQ(get_notes(statement), account.notes);
+  }
+}
+
+TEST_F(StatementTest, AProofOfCompletenessSurvivesARunWithoutOne) {
+  Statement statement;
+  require_value(update(statement, {}, {.proves_completeness = true}));
+  const protocol::Height proven_height = statement.height;
+  for (const bool trusts_observer : {false, true}) {
+    chain.add_block({{&account}, 8, {}, true});
+    chain.add_block({{&other}});
+    observer.poll_upstream();
+    require_value(update(statement, {}, {.trusts_observer = trusts_observer}));
+    statement = require_value(decode<Statement>(encode(statement)));
+    EXPECT_FALSE(statement.is_proven_complete);
+  }
+  const auto expect_new_blocks = make_filter<api::CompleteBuckets>(
+      "/v1/raw/buckets", [&](auto& reply) { EXPECT_GT(reply.buckets.at(0).header.height, proven_height); });
+  require_value(update(statement, expect_new_blocks, {.proves_completeness = true}));
+  EXPECT_TRUE(statement.is_proven_complete);
+  EXPECT_EQ(get_notes(statement), account.notes);
+}
+
+TEST_F(StatementTest, AProofOfCompletenessRequestsTheSameHeightsForEveryAccount) {
+  const auto list_start_heights = [&](const TestAccount& reader) {
+    std::vector<protocol::Height> heights;
+    api::ApiClient client = connect_directly(*observer.api, "http://the-observer",
+                                             make_filter<api::CompleteBuckets>("/v1/raw/buckets", [&](auto& reply) {
+                                               heights.push_back(reply.buckets.at(0).header.height);
+                                             }));
+    Statement statement;
+    require_value(update_statement(statement, reader.keys.viewer_key, client, {.proves_completeness = true}));
+    return heights;
+  };
+  EXPECT_EQ(list_start_heights(account), list_start_heights(TestAccount(3)));
+}
+
 TEST_F(StatementTest, AForgedProofOfCompletenessFails) {
   const auto alter_buckets = [&](void (*alter)(api::CompleteBuckets&)) {
     return get_error(make_filter<api::CompleteBuckets>("/v1/raw/buckets", alter), {.proves_completeness = true});
