@@ -14,6 +14,7 @@ import {
   readKeys,
   timeoutMs,
   submitUntilSaved,
+  writeKeyFile,
 } from "../sdk/typescript/test/support.js";
 import { Devnet, runTuvalo, sourceDirectory, waitUntil } from "./harness/devnet.js";
 
@@ -56,7 +57,7 @@ async function createTradeKey(devnet, trader, keys) {
   return path;
 }
 
-async function startMaker(context, devnet, keyFiles, markets, sizes) {
+async function startMaker(context, devnet, keyFiles, markets, sizes, nodeOptions = []) {
   const { chain_id: chainId, validators } = await devnet.readNodes();
   const marketArguments = markets.flatMap(({ parameters }, index) => [
     parameters.name,
@@ -64,7 +65,9 @@ async function startMaker(context, devnet, keyFiles, markets, sizes) {
   ]);
   const makerArguments = [chainId, validators[0].client_address, keyFiles.join(","), ...marketArguments];
   const path = join(sourceDirectory, "examples/typescript/market-maker.js");
-  const maker = spawn(process.execPath, [path, ...makerArguments], { stdio: ["ignore", "ignore", "inherit"] });
+  const maker = spawn(process.execPath, [...nodeOptions, path, ...makerArguments], {
+    stdio: ["ignore", "ignore", "inherit"],
+  });
   context.after(() => maker.kill("SIGKILL"));
   return maker;
 }
@@ -188,4 +191,27 @@ test("ten takers in one block fill no more than the example maker's limit, and i
     await closePosition(trader, taker, { market, size, price: oraclePrice });
     await checkStatement(devnet, trader, keys[market], [{ market, amount }]);
   }
+});
+
+// After Ctrl-C, every cancel-all names a market that the chain lacks, so it is saved with a refusal.
+const cancelRefuser = `import { Trader } from "${new URL("../sdk/typescript/dist/index.js", import.meta.url)}";
+const { submitOperation } = Trader.prototype;
+process.once("SIGINT", () => {
+  Trader.prototype.submitOperation = function (operation, options) {
+    return submitOperation.call(this, operation.kind === "cancelAll" ? { ...operation, market: 99 } : operation, options);
+  };
+});`;
+
+test("C86: the example maker keeps its dead-man switch if its cancel-all is refused", async (context) => {
+  const devnet = await Devnet.start("--traders", 1, "--markets", 1, "--observers", 0, "--proof-profile", "none");
+  context.after(() => devnet.stop());
+  const owner = await connectTrader(context, devnet, await readKeys(devnet, 0));
+  const { markets } = await owner.readMarkets();
+  const preload = ["--import", `data:text/javascript,${encodeURIComponent(cancelRefuser)}`];
+  const maker = await startMaker(context, devnet, [await writeKeyFile(devnet, 0)], markets, [100n], preload);
+  const countQuotes = async () => (await owner.readAccount()).openOrders.length;
+  await waitUntil("the maker quotes", async () => (await countQuotes()) === quotesPerMarket);
+  maker.kill("SIGINT");
+  assert.deepEqual(await once(maker, "exit"), [1, null]);
+  await waitUntil("the switch has cancelled the quotes", async () => (await countQuotes()) === 0);
 });

@@ -14,11 +14,33 @@ const protectionWindowMs = 1000;
 const maxFilledQuotes = 2n;
 const pauseAfterTripMs = 5000;
 const checkIntervalMs = 500;
+const maxAttemptCount = 5;
 
 const [chainId, seed, keyFiles, ...marketArguments] = process.argv.slice(2);
 if (marketArguments.length === 0 || marketArguments.length % 2 !== 0)
   throw new Error("usage: market-maker.js CHAIN_ID HOST:PORT KEY_FILE[,KEY_FILE...] MARKET SIZE [MARKET SIZE...]");
 let clientOrderId = BigInt(Date.now()) * 1000n;
+
+/** Throws unless the action took effect. A saved action may have been refused. */
+async function requireEffect(description, handle) {
+  const { state, refusal } = await handle.waitUntilFinal();
+  if (state !== "saved" || refusal) throw new Error(`${description} failed: ${refusal ?? state}`);
+}
+
+const printError = (error) => console.error(error.message);
+
+/** Repeats the idempotent `operation` until it takes effect, and throws after `maxAttemptCount` failures. */
+async function executeOperation(trader, operation) {
+  const description = `${operation.kind} in market ${operation.market}`;
+  for (let attempt = 1; ; ++attempt) {
+    try {
+      return await requireEffect(description, trader.submitOperation(operation, 40));
+    } catch (error) {
+      if (attempt === maxAttemptCount) throw error;
+      printError(error);
+    }
+  }
+}
 
 /** Quotes one market from one account. */
 class Quoter {
@@ -75,13 +97,12 @@ class Quoter {
     if (state !== "trading") throw new Error(`${name} is ${state}`);
     if (isMarkStale) throw new Error(`${name} has no fresh oracle price`);
     // If this program dies, the chain cancels its quotes. The default scope keeps the position's stop-loss.
-    trader.submitOperation({ kind: "setDeadManSwitch", market, timeoutMs: 5000 });
+    const renewal = trader.submitOperation({ kind: "setDeadManSwitch", market, timeoutMs: 5000 });
+    await requireEffect(`the dead-man switch of ${name}`, renewal);
     if (this.protectionTimeMs <= Date.now()) {
       const limits = { windowMs: protectionWindowMs, maxSize: maxFilledQuotes * size, maxFillCount: 0 };
-      const { refusal } = await trader
-        .submitOperation({ kind: "setMakerProtection", market, ...limits })
-        .waitUntilFinal();
-      if (refusal) throw new Error(`the protection of ${name} was refused: ${refusal}`);
+      const protection = trader.submitOperation({ kind: "setMakerProtection", market, ...limits });
+      await requireEffect(`the protection of ${name}`, protection);
     }
     if (this.protectionTimeMs !== Infinity) return;
     // The chain moves the quotes with the oracle, so only a fill, a cancel or a large move needs a new ladder.
@@ -97,19 +118,17 @@ class Quoter {
   }
 
   cancelQuotes() {
-    return this.trader.submitOperation({ kind: "cancelAll", market: this.market, scope: "resting" }, 40);
+    return executeOperation(this.trader, { kind: "cancelAll", market: this.market, scope: "resting" });
   }
 
   async stop() {
     const { trader, market } = this;
-    const { state } = await this.cancelQuotes().waitUntilFinal();
-    console.log(`cancel-all in ${this.parameters.name}: ${state}`);
-    // If the cancel failed, the switch must still fire. Otherwise it and the protection would affect the owner's next orders.
-    if (state !== "saved") return;
-    const disarm = { kind: "setDeadManSwitch", market, timeoutMs: 0 };
-    const unprotect = { kind: "setMakerProtection", market, windowMs: 0, maxSize: 0n, maxFillCount: 0 };
-    const [handle] = trader.submitBatch([disarm, unprotect], 40);
-    console.log(`removing the dead-man switch and the protection: ${(await handle.waitUntilFinal()).state}`);
+    // If the cancel fails, the switch must still fire. Otherwise it and the protection would affect the owner's next orders.
+    await this.cancelQuotes();
+    console.log(`cancel-all in ${this.parameters.name}: done`);
+    await executeOperation(trader, { kind: "setDeadManSwitch", market, timeoutMs: 0 });
+    await executeOperation(trader, { kind: "setMakerProtection", market, windowMs: 0, maxSize: 0n, maxFillCount: 0 });
+    console.log("removing the dead-man switch and the protection: done");
   }
 }
 
@@ -133,16 +152,17 @@ const quoters = [];
 while (marketArguments.length > 0)
   quoters.push(await createQuoter(traders[quoters.length % traders.length], ...marketArguments.splice(0, 2)));
 
-// Actions execute in the order submitted, so the first ladder need not wait for the removal of an earlier run's quotes.
-for (const quoter of quoters) quoter.cancelQuotes();
+// An earlier run may have left quotes, which this one's switch would keep alive.
+await Promise.all(quoters.map((quoter) => quoter.cancelQuotes()));
 let isRunning = true;
 process.once("SIGINT", () => (isRunning = false));
-const printError = (error) => console.error(error.message);
 while (isRunning) {
   const snapshot = await traders[0].readMarkets().catch(printError);
   if (snapshot)
     await Promise.all(quoters.map((quoter) => quoter.updateQuotes(snapshot.markets[quoter.market]).catch(printError)));
   await sleep(checkIntervalMs);
 }
-await Promise.all(quoters.map((quoter) => quoter.stop()));
+const failures = (await Promise.allSettled(quoters.map((quoter) => quoter.stop()))).filter(({ reason }) => reason);
+for (const { reason } of failures) printError(reason);
+process.exitCode = failures.length === 0 ? 0 : 1;
 for (const trader of traders) trader.close();
