@@ -6,6 +6,7 @@ import { scheduleImmediate } from "#platform";
 import type { ActionStream } from "./action-stream.js";
 import type { BundleSigner, Submission } from "./bundle-signer.js";
 import { maxBundleSlotCount } from "./crypto/bundle.js";
+import { getElapsedTimeMs } from "./elapsed-time.js";
 import type { SentBundle } from "./sent-bundle.js";
 import type { Order } from "./order.js";
 import { maxPacketSlotCount } from "./schema/messages.js";
@@ -105,7 +106,8 @@ export class BundleQueue {
     return taken;
   }
 
-  private discardOverdueOrders(nowMs: number): void {
+  private discardOverdueOrders(): void {
+    const nowMs = getElapsedTimeMs();
     const firstTimelyIndex = this.submissions.findIndex(({ deadlineMs }) => deadlineMs > nowMs);
     if (firstTimelyIndex === 0 || this.length === 0) return;
     this.stream.discardPosition();
@@ -114,7 +116,7 @@ export class BundleQueue {
   }
 
   private sendPacket(nowMs: number): void {
-    this.discardOverdueOrders(nowMs);
+    this.discardOverdueOrders();
     const delayMs = this.sink.getNextPacketTimeMs() - nowMs;
     if (delayMs === Infinity) return;
     clearTimeout(this.timer);

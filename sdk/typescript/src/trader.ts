@@ -26,6 +26,7 @@ import { ChainVerifier } from "./chain-verifier.js";
 import type { Signer, TraderKeys } from "./crypto/keys.js";
 import { SigningKey } from "./crypto/schnorr.js";
 import { StealthChannel } from "./crypto/stealth.js";
+import { getElapsedTimeMs } from "./elapsed-time.js";
 import { TimeoutError, toError } from "./errors.js";
 import * as keyChecks from "./key-checks.js";
 import { LoginSigner } from "./login-signer.js";
@@ -385,7 +386,7 @@ export class Trader extends EventEmitter<TraderEvents> {
       throw new RangeError(`more than ${maxPendingOrderCount} orders would be unresolved, which is the limit`);
     }
     const orders = batch.actions.map(() => new Order(this.describeStatus));
-    const deadlineMs = performance.now() + (this.options.queueTimeoutMs ?? defaultTimeoutMs);
+    const deadlineMs = getElapsedTimeMs() + (this.options.queueTimeoutMs ?? defaultTimeoutMs);
     queue.addSubmission({ batch, orders, requiresPredecessor, expiryBlocks, deadlineMs });
     return orders;
   }

@@ -9,6 +9,7 @@ import { deriveKeys, generatePhrase, Trader } from "@tuvalo/sdk";
 import { waitUntil } from "../../../tests/harness/devnet.js";
 import { ActionStream } from "../dist/action-stream.js";
 import { BundleQueue } from "../dist/bundle-queue.js";
+import { getElapsedTimeMs } from "../dist/elapsed-time.js";
 import { OrderTracker } from "../dist/order-tracker.js";
 import { Order } from "../dist/order.js";
 import { encodeBatch, encodeRegistration } from "../dist/submission.js";
@@ -216,4 +217,14 @@ test("a later outcome drops a bundle's orders, but not its named cancel", () => 
   assert.equal(getStates(orders), "dropped,sent");
   addOutcomes(tracker, 3n, ["01", "02"]);
   assert.equal(getStates(orders), "dropped,saved");
+});
+
+test("C89: the time that the host was suspended counts towards a queued order's deadline", async (context) => {
+  const { addBatch, takePackets } = createQueue();
+  const [late] = addBatch(encodeBatch([quote], false), { deadlineMs: getElapsedTimeMs() + 600_000 });
+  const getWallTimeMs = Date.now;
+  context.mock.method(Date, "now", () => getWallTimeMs() + 700_000);
+  addBatch(encodeBatch([quote], false), { deadlineMs: getElapsedTimeMs() + 600_000 });
+  assert.deepEqual(await takePackets(), [[1]]);
+  assert.equal(late.progress.state, "not_sent");
 });
