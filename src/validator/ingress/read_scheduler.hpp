@@ -1,5 +1,6 @@
 // Limits the work of account reads, and shares it equally between accounts. A read is charged for its size after it has
 // run, and the account's next read waits until that debt is repaid. An account without debt never waits.
+// Each delegated key counts as an account, under its OwnerKey::share_id.
 #pragma once
 
 #include <deque>

@@ -81,7 +81,7 @@ template <class Callback>
 auto Server::start_read(Session& session, Callback callback) {
   ++session.pending_read_count;
   ++pending_read_count_;
-  if (session.owner) ++owner_read_counts_[*session.owner];
+  if (session.owner) ++owner_read_counts_[session.owner->share_id];
   auto on_loop = bind_to_session(session.id, [callback = std::move(callback)](Session& reader, auto&& value) {
     --reader.pending_read_count;
     callback(reader, std::forward<decltype(value)>(value));
@@ -91,21 +91,22 @@ auto Server::start_read(Session& session, Callback callback) {
       const auto server = weak.lock();
       if (!server) return;
       --server->pending_read_count_;
-      if (owner && --server->owner_read_counts_.at(*owner) == 0) server->owner_read_counts_.erase(*owner);
+      if (owner && --server->owner_read_counts_.at(owner->share_id) == 0)
+        server->owner_read_counts_.erase(owner->share_id);
     });
     on_loop(std::move(value));
   };
 }
 
-// An owner may hold half as many reads as are still free, so those who hold the most are refused first. Sessions
-// without an owner leave half of the pool free.
+// Each key of an owner may hold half as many reads as are still free, so those who hold the most are refused first.
+// Sessions without an owner leave half of the pool free.
 std::optional<ReadFailure> Server::check_read(Session& session, const AccountId* account) {
   session.work.take(work_quota, get_now(), read_work);
   if (account != nullptr && !session.logins.contains(*account)) return ReadFailure::not_authorized;
   if (account != nullptr) update_owner(session, *account);
   size_t required_free_count = max_total_read_count / 2 + session.pending_read_count;
   if (session.owner) {
-    const auto held = owner_read_counts_.find(*session.owner);
+    const auto held = owner_read_counts_.find(session.owner->share_id);
     if (held == owner_read_counts_.end()) return std::nullopt;
     required_free_count = 2 * held->second;
   }
@@ -296,7 +297,8 @@ Server::Handled Server::handle(Session& session, const protocol::AccountRequest&
       open.work.take(work_quota, get_now(), static_cast<int64_t>(count_items(*proven)));
     send(open, protocol::AccountReply{request.request_id, std::move(result)});
   });
-  read_scheduler_->submit_read(request.account, [this, request, on_read](bool is_admitted) -> uint64_t {
+  const OwnerKey reader = OwnerKey::create(request.account, session.logins.at(request.account).key);
+  read_scheduler_->submit_read(reader.share_id, [this, request, on_read](bool is_admitted) -> uint64_t {
     if (is_admitted) return read_account(request, on_read);
     on_read(ReadFailure::over_quota);
     return 0;

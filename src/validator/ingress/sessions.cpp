@@ -2,6 +2,12 @@
 
 namespace tuvalo::ingress {
 
+OwnerKey OwnerKey::create(const protocol::AccountId& account, const protocol::PublicKey& key) {
+  protocol::AccountId share_id = crypto::derive_account_id(key);
+  if (share_id != account) std::ranges::transform(share_id, account, share_id.begin(), std::bit_xor<uint8_t>());
+  return {account, share_id};
+}
+
 Session& Sessions::add(net::ConnectionPtr connection, Instant now) {
   ownerless_ids_.insert(++last_id_);
   return sessions_[last_id_] = Session{.id = last_id_, .connection = std::move(connection), .last_frame_time = now};
@@ -44,10 +50,10 @@ void Sessions::log_in(Session& session, const protocol::AccountId& account, cons
 
 void Sessions::log_in_validator(Session& session, const protocol::PublicKey& consensus_key) {
   if (!std::exchange(session.validator_key, consensus_key)) ++validator_session_count_;
-  set_owner(session, crypto::derive_account_id(consensus_key));
+  set_owner(session, OwnerKey::create(crypto::derive_account_id(consensus_key), consensus_key));
 }
 
-void Sessions::set_owner(Session& session, const protocol::AccountId& owner) {
+void Sessions::set_owner(Session& session, const OwnerKey& owner) {
   if (session.owner) return;
   remove_holdings(session);
   session.owner = owner;
@@ -69,12 +75,14 @@ void Sessions::remove_holdings(const Session& session) {
     ownerless_login_counts_.erase({session.logins.size(), session.id});
     return;
   }
-  Owner& owner = owners_.at(*session.owner);
+  Owner& owner = owners_.at(session.owner->account);
   remove_ranks(owner);
-  owner.session_ids.erase(session.id);
-  owner.login_count -= session.logins.size();
-  if (!owner.session_ids.empty()) return add_ranks(owner);
-  owners_.erase(*session.owner);
+  KeyHoldings& holdings = owner.at(session.owner->share_id);
+  holdings.session_ids.erase(session.id);
+  holdings.login_count -= session.logins.size();
+  if (holdings.session_ids.empty()) owner.erase(session.owner->share_id);
+  if (!owner.empty()) return add_ranks(owner);
+  owners_.erase(session.owner->account);
 }
 
 void Sessions::add_holdings(const Session& session) {
@@ -83,21 +91,34 @@ void Sessions::add_holdings(const Session& session) {
     if (!session.logins.empty()) ownerless_login_counts_.emplace(session.logins.size(), session.id);
     return;
   }
-  Owner& owner = owners_[*session.owner];
-  if (!owner.session_ids.empty()) remove_ranks(owner);
-  owner.session_ids.insert(session.id);
-  owner.login_count += session.logins.size();
+  Owner& owner = owners_[session.owner->account];
+  if (!owner.empty()) remove_ranks(owner);
+  KeyHoldings& holdings = owner[session.owner->share_id];
+  holdings.is_delegated = session.owner->share_id != session.owner->account;
+  holdings.session_ids.insert(session.id);
+  holdings.login_count += session.logins.size();
   add_ranks(owner);
 }
 
+Sessions::Ranking::value_type Sessions::compute_rank(const Owner& owner, const auto& get_count) {
+  size_t total_count = 0;
+  std::tuple<bool, size_t, SessionId> first_to_close;
+  for (const auto& [share_id, holdings] : owner) {
+    const size_t count = std::invoke(get_count, holdings);
+    total_count += count;
+    first_to_close = std::max(first_to_close, {holdings.is_delegated, count, *holdings.session_ids.rbegin()});
+  }
+  return {total_count, std::get<2>(first_to_close)};
+}
+
 void Sessions::remove_ranks(const Owner& owner) {
-  owner_session_counts_.erase({owner.session_ids.size(), *owner.session_ids.rbegin()});
-  owner_login_counts_.erase({owner.login_count, *owner.session_ids.rbegin()});
+  owner_session_counts_.erase(compute_rank(owner, &KeyHoldings::get_session_count));
+  owner_login_counts_.erase(compute_rank(owner, &KeyHoldings::login_count));
 }
 
 void Sessions::add_ranks(const Owner& owner) {
-  owner_session_counts_.emplace(owner.session_ids.size(), *owner.session_ids.rbegin());
-  owner_login_counts_.emplace(owner.login_count, *owner.session_ids.rbegin());
+  owner_session_counts_.insert(compute_rank(owner, &KeyHoldings::get_session_count));
+  owner_login_counts_.insert(compute_rank(owner, &KeyHoldings::login_count));
 }
 
 void Sessions::log_out(Session& session, const protocol::AccountId& account) {

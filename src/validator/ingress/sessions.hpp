@@ -1,9 +1,11 @@
 // The open connections and the accounts logged in on them. Keys and connections cost nothing, so when either pool is
-// full, connections without a funded account give way first, and then whoever holds the most.
+// full, connections without a funded account give way first, and then the account that holds the most, its delegated
+// keys before its account key.
 #pragma once
 
 #include <boost/container/small_vector.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
 #include <set>
 #include <unordered_map>
 
@@ -25,6 +27,15 @@ struct ActiveLogin : protocol::AuthorizedKey {
   AccountEntry* account = nullptr;
 };
 
+// A funded account or a validator, with the key that a connection has used for it.
+struct OwnerKey {
+  protocol::AccountId account{};
+  // Equals `account` for the account key, and is otherwise distinct for each account and key.
+  protocol::AccountId share_id{};
+
+  static OwnerKey create(const protocol::AccountId& account, const protocol::PublicKey& key);
+};
+
 struct Session {
   SessionId id = 0;
   net::ConnectionPtr connection;
@@ -39,7 +50,7 @@ struct Session {
 
   boost::unordered_flat_map<protocol::AccountId, ActiveLogin, FixedBytesHash> logins;
   // The first funded account that it has used, or its validator. Connections and reads are shared out by it.
-  std::optional<protocol::AccountId> owner;
+  std::optional<OwnerKey> owner;
   Instant rationed_end_time = Instant::min();  // Until then it is told to pass admission before it asks a leader.
   std::optional<promises::Slot> announced_open_slot;
   promises::Slot last_promised_slot;  // The highest of the promises that it has been sent.
@@ -81,7 +92,7 @@ class Sessions {
   void log_in_validator(Session& session, const protocol::PublicKey& consensus_key);
 
   // Does nothing if the session has an owner.
-  void set_owner(Session& session, const protocol::AccountId& owner);
+  void set_owner(Session& session, const OwnerKey& owner);
   // The next session to close, or null if both pools are within their limits.
   Session* find_excess_session(size_t max_session_count, size_t max_login_count);
 
@@ -89,16 +100,22 @@ class Sessions {
   size_t get_login_count() const { return login_count_; }
 
  private:
-  struct Owner {
+  struct KeyHoldings {
     std::set<SessionId> session_ids;
     size_t login_count = 0;
+    bool is_delegated = false;
+
+    size_t get_session_count() const { return session_ids.size(); }
   };
+  using Owner = std::map<protocol::AccountId, KeyHoldings>;  // By OwnerKey::share_id.
   // Each holder's count, and the session that it gives up first.
   using Ranking = std::set<std::pair<size_t, SessionId>>;
 
   // Every change of a session's logins or owner lies between these two.
   void remove_holdings(const Session& session);
   void add_holdings(const Session& session);
+  // `get_count` gives a key's part of the pool. Requires a key in `owner`.
+  static Ranking::value_type compute_rank(const Owner& owner, const auto& get_count);
   void remove_ranks(const Owner& owner);
   void add_ranks(const Owner& owner);
   void detach(const Session& session, const protocol::AccountId& account, const ActiveLogin& login);

@@ -90,6 +90,43 @@ TEST(Sessions, OneKeyCannotMultiplyThePushesOfItsAccount) {
 
 TEST(Sessions, AFullConnectionPoolStillServesFundedTraders) { expect_service_in_flood({.max_connection_count = 16}); }
 
+// Connections that are logged in to the account 0 with a delegated key, that of the account `key_index`.
+std::deque<RawTrader> open_delegated_connections(ScriptedChain& chain, size_t key_index, size_t connection_count) {
+  std::deque<RawTrader> traders;
+  while (traders.size() < connection_count) {
+    RawTrader& trader = traders.emplace_back(chain, key_index);
+    trader.account = get_account_id(make_test_key(0));
+    chain.trade_keys[{trader.account, trader.key.get_public_key()}] = UINT64_MAX - 1;
+    trader.log_in();
+    chain.loop.run_for(2ms);
+  }
+  return traders;
+}
+
+TEST(Sessions, ADelegatedKeyLocksOutNoOtherKeyOfItsAccount) {
+  for (const Options& options : {Options{.max_connection_count = 16}, Options{.max_login_count = 16}}) {
+    ScriptedChain chain(1, options);
+    const std::deque<RawTrader> flood = open_delegated_connections(chain, 1, 30);
+    std::deque<RawTrader> bot = open_delegated_connections(chain, 2, 1);
+    std::deque<RawTrader> owner = open_connections(chain, 0, 12);
+    for (RawTrader& connection : owner) EXPECT_EQ(connection.get_disconnect_reason(), "none");
+    expect_service(owner.back());
+    EXPECT_EQ(bot.front().get_disconnect_reason(), "none");
+  }
+}
+
+TEST(Sessions, WaitingReadsOfADelegatedKeyLeaveRoomForTheAccountKey) {
+  ScriptedChain chain(1);
+  const std::deque<RawTrader> flood = open_delegated_connections(chain, 1, 66);
+  chain.validators[0].held_replies.emplace();
+  for (const RawTrader& flooder : flood) {
+    for (int count = 0; count < 128; ++count) flooder.send(UpdatesRequest{flooder.account});
+  }
+  chain.loop.run_for(10ms);
+  EXPECT_GT(std::exchange(chain.validators[0].held_replies, std::nullopt)->size(), 2'000);
+  expect_service(open_connections(chain, 0, 1).front());
+}
+
 TEST(Sessions, WaitingReadsOfOneClientLeaveRoomForOthers) {
   for (const size_t flooder_index : {unfunded_index, size_t{2}}) {
     ScriptedChain chain(1);
