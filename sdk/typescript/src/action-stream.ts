@@ -16,6 +16,12 @@ const unorderedRefusals = new Set<RefusalReason | undefined>([
   "too_many_streams",
 ]);
 
+export const hasAdvancedStream = (refusal: RefusalReason | undefined): boolean => !unorderedRefusals.has(refusal);
+
+/** The lowest sequence that the action at `position` waits for, or its own. */
+export const getFirstAwaited = ({ sequence, awaitedCount }: StreamPosition): number =>
+  awaitedCount === maxAwaitedCount ? 1 : sequence - awaitedCount;
+
 export interface StreamPosition {
   readonly id: bigint;
   readonly sequence: number;
@@ -82,7 +88,7 @@ export class ActionStream {
   }
 
   recordOutcome({ sequence, isNamedCancel }: SequencedAction, refusal: RefusalReason | undefined): void {
-    const isOrdered = !isNamedCancel && !unorderedRefusals.has(refusal);
+    const isOrdered = !isNamedCancel && hasAdvancedStream(refusal);
     if (refusal === undefined && sequence > this.effectiveSequence) this.effectiveSequence = sequence;
     if (isOrdered && sequence > this.passedSequence) this.passedSequence = sequence;
     this.stopWaitingFor(sequence);

@@ -2,6 +2,7 @@
 import { randomBytes } from "@noble/hashes/utils.js";
 
 import { requiresPredecessorFlag } from "./action-slots.js";
+import { getFirstAwaited } from "./action-stream.js";
 import type { ActionStream, StreamPosition } from "./action-stream.js";
 import { joinBytes } from "#platform";
 import { encode } from "./codec.js";
@@ -21,6 +22,7 @@ export interface Submission {
   readonly orders: readonly Order[];
   readonly requiresPredecessor: boolean;
   readonly expiryBlocks: number;
+  /** By `getElapsedTimeMs`. */
   readonly deadlineMs: number;
 }
 
@@ -73,6 +75,6 @@ export class BundleSigner {
     const content = { header, salt: randomBytes(saltSize), slots: joinBytes(...parts) };
     const plain = signBundle(verifier.chainId, signer.key, this.prover, content);
     for (const { order, slotIndex } of placed) order.id = formatOrderId(plain, slotIndex);
-    return new SentBundle(plain, placed, expiryHeight);
+    return new SentBundle(plain, placed, expiryHeight, getFirstAwaited(firstPosition ?? noStream));
   }
 }

@@ -2,7 +2,7 @@
 // It does no I/O, and takes only verified input.
 import { equalBytes } from "@noble/curves/utils.js";
 
-import { ActionStream } from "./action-stream.js";
+import { ActionStream, hasAdvancedStream } from "./action-stream.js";
 import { formatHex } from "#platform";
 import { maxExpiryBlocks } from "./chain-head.js";
 import { HeldPromises } from "./held-promises.js";
@@ -11,6 +11,7 @@ import type { FinalProgress, LeaderAnswer } from "./order.js";
 import type { AdmissionRefusal, OpenRound, OrderFingerprint } from "./schema/messages.js";
 import type { AccountUpdate } from "./schema/trading.js";
 import type { SentBundle, SignedOrder } from "./sent-bundle.js";
+import { StreamCoverage } from "./stream-coverage.js";
 
 export class OrderTracker {
   /** The highest update that is proven to exist. Above `deliveredHeight`, it marks a gap. */
@@ -27,7 +28,11 @@ export class OrderTracker {
   // By bundle id, in the order of signing.
   private readonly bundles = new Map<string, SentBundle>();
   private readonly unconfirmedSendTimesMs = new Map<string, number>();
-  private readonly heldPromises = new HeldPromises();
+  private readonly coverage = new StreamCoverage();
+  private readonly heldPromises = new HeldPromises((id, { evidence }) => {
+    const { hasOnlyCancels, firstAwaited, firstSequence } = this.bundles.get(id) as SentBundle;
+    return hasOnlyCancels || this.coverage.isGapFree(evidence.promise, firstAwaited, firstSequence);
+  });
 
   /** `onEnd` is called for each order, except for the drop of a refused one. */
   constructor(
@@ -94,17 +99,28 @@ export class OrderTracker {
   addPromise(bundle: SentBundle, answer: LeaderAnswer, sender: number): void {
     this.unconfirmedSendTimesMs.delete(bundle.id);
     if (bundle.state === "sent") bundle.setPreconfirmed(answer);
-    if (this.heldPromises.mustHold(sender, answer)) {
-      this.heldPromises.addPromise(bundle.id, sender, answer);
+    const { id, firstSequence, orders } = bundle;
+    const hasFilledGap = this.coverage.addPromise(
+      answer.evidence.promise,
+      firstSequence,
+      firstSequence + orders.length - 1,
+    );
+    if (this.heldPromises.mustHold(id, sender, answer)) {
+      this.heldPromises.addPromise(id, sender, answer);
     } else {
-      this.heldPromises.takePromise(bundle.id);
+      this.heldPromises.removeBundle(id);
       bundle.setSequenced(answer);
     }
+    if (hasFilledGap) this.releasePromises();
   }
 
   addOpenRound(sender: number, round: OpenRound): void {
-    for (const [id, answer] of this.heldPromises.releasePromises(sender, round))
-      this.bundles.get(id)?.setSequenced(answer);
+    this.heldPromises.setOpenRound(sender, round);
+    this.releasePromises();
+  }
+
+  private releasePromises(): void {
+    for (const [id, answer] of this.heldPromises.releasePromises()) this.bundles.get(id)?.setSequenced(answer);
   }
 
   /** Returns false if the bundle is unknown or already has an answer. */
@@ -147,8 +163,10 @@ export class OrderTracker {
       const signed = bundle.orders[entry.index] as SignedOrder;
       if (signed.order.isFinal) continue;
       this.stream.recordOutcome(signed, refusal?.reason);
+      if (hasAdvancedStream(refusal?.reason))
+        this.coverage.addOutcome(bundle.firstAwaited, signed.sequence, signed.isNamedCancel);
       this.onEnd("saved", bundle);
-      if (bundle.state !== "included") this.markIncluded(bundle);
+      this.markIncluded(signed, bundle);
       this.resolveOrder(signed, bundle, {
         state: "saved",
         height: update.height,
@@ -161,11 +179,13 @@ export class OrderTracker {
             : addresses.slice(firstEventIndex, endIndex).filter((address) => address !== undefined),
       });
     }
+    this.releasePromises();
   }
 
-  private markIncluded(bundle: SentBundle): void {
-    const answer = this.heldPromises.takePromise(bundle.id);
-    if (answer !== undefined) bundle.setSequenced(answer);
+  /** The bundle's other orders may still wait in the stream. */
+  private markIncluded({ order }: SignedOrder, bundle: SentBundle): void {
+    const answer = this.heldPromises.findPromise(bundle.id);
+    if (answer !== undefined) order.setSequenced({ state: "sequenced", ...answer });
     bundle.state = "included";
     this.unconfirmedSendTimesMs.delete(bundle.id);
   }
@@ -229,7 +249,7 @@ export class OrderTracker {
     if (--bundle.unresolvedCount > 0) return;
     this.bundles.delete(bundle.id);
     this.orderIndex.removeBundle(bundle);
-    this.heldPromises.takePromise(bundle.id);
+    this.heldPromises.removeBundle(bundle.id);
     this.unconfirmedSendTimesMs.delete(bundle.id);
   }
 }

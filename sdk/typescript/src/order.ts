@@ -32,7 +32,10 @@ export interface LeaderAnswer {
 }
 
 export type PreconfirmedProgress = { readonly state: "preconfirmed" } & LeaderAnswer;
-/** No earlier leader takes orders any more, so an action that is sent from now on cannot pass this one. */
+/**
+ * No earlier leader takes orders any more, and the order waits for no other of its stream. So an action that is sent from
+ * now on cannot pass it.
+ */
 export type SequencedProgress = { readonly state: "sequenced" } & LeaderAnswer;
 /** One validator's word. The order may still execute, and ends as saved or dropped. */
 export type RefusedProgress = { readonly state: "refused"; readonly reason: AdmissionRefusal };

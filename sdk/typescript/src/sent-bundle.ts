@@ -13,6 +13,9 @@ export interface SignedOrder extends SequencedAction {
 export class SentBundle {
   /** That of its first order. */
   readonly id: string;
+  readonly firstSequence: number;
+  /** Such a bundle never waits in its stream. */
+  readonly hasOnlyCancels: boolean;
   /** `included` follows the first outcome. Orders after a gap in their stream get theirs in a later block. */
   state: "sent" | "refused" | "preconfirmed" | "sequenced" | "included" = "sent";
   unresolvedCount: number;
@@ -28,7 +31,11 @@ export class SentBundle {
     readonly plain: PlainBundle,
     readonly orders: readonly SignedOrder[],
     readonly expiryHeight: bigint,
+    /** The lowest sequence that it waits for, or `firstSequence`. */
+    readonly firstAwaited: number,
   ) {
+    this.firstSequence = orders[0]?.sequence as number;
+    this.hasOnlyCancels = orders.every(({ isNamedCancel }) => isNamedCancel);
     this.id = orders[0]?.order.id as string;
     this.unresolvedCount = orders.length;
     for (const { order } of orders) order.bundleId = this.id;
@@ -57,7 +64,8 @@ export class SentBundle {
   }
 
   setSequenced({ leader, evidence }: LeaderAnswer): void {
-    const answer = { state: (this.state = "sequenced"), leader, evidence } as const;
+    if (this.state !== "included") this.state = "sequenced";
+    const answer = { state: "sequenced", leader, evidence } as const;
     for (const { order } of this.orders) if (!order.isFinal) order.setSequenced(answer);
   }
 }

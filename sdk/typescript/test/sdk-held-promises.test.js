@@ -65,6 +65,42 @@ test("a dropped order keeps its promise as evidence, and is not sequenced", asyn
   assert.deepEqual(await order.waitForSequencing(), { state: "dropped" });
 });
 
+/** The second bundle is promised for the open round, and awaits the first. */
+function promiseAfterGap(options) {
+  const tracker = new OrderTracker(0n, () => {});
+  const earlier = trackBundle(tracker, ["01"], 8n);
+  const later = trackBundle(tracker, ["02", "03"], 8n, options);
+  tracker.addOpenRound(2, { epoch: 1, round: 10n });
+  tracker.addPromise(later.bundle, makeAnswer(10n), 2);
+  const addOutcome = (height, id) => {
+    const outcomes = [{ orderId: Buffer.from(id, "hex"), firstEventIndex: 0, eventCount: 0 }];
+    tracker.addUpdate({ height, previousHeight: height - 1n, isRegistered: true, outcomes, events: [] }, 0n);
+  };
+  const listSequenced = () => later.orders.map(({ sequenced }) => sequenced !== undefined);
+  return { tracker, earlierBundle: earlier.bundle, addOutcome, listSequenced };
+}
+
+test("C85: an order is sequenced only once its round has promised the action that it awaits", () => {
+  const { tracker, earlierBundle, listSequenced } = promiseAfterGap();
+  assert.deepEqual(listSequenced(), [false, false]);
+  tracker.addPromise(earlierBundle, makeAnswer(11n), 3);
+  assert.deepEqual(listSequenced(), [false, false]);
+  tracker.addPromise(earlierBundle, makeAnswer(10n), 2);
+  assert.deepEqual(listSequenced(), [true, true]);
+});
+
+test("C85: a cancel's outcome does not sequence the rest of its bundle, but the awaited action's does", () => {
+  const { addOutcome, listSequenced } = promiseAfterGap({ namedCancelIds: ["02"] });
+  addOutcome(1n, "02");
+  assert.deepEqual(listSequenced(), [true, false]);
+  addOutcome(2n, "01");
+  assert.deepEqual(listSequenced(), [true, true]);
+});
+
+test("a bundle of named cancels is sequenced behind a gap", () => {
+  assert.deepEqual(promiseAfterGap({ namedCancelIds: ["02", "03"] }).listSequenced(), [true, true]);
+});
+
 test("a refusal ends the wait for sequencing", async () => {
   const order = new Order(() => "");
   const wait = order.waitForSequencing();

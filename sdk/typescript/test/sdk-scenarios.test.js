@@ -7,6 +7,7 @@ import { LagMonitor } from "../dist/lag-monitor.js";
 import { MarketsMonitor } from "../dist/markets-monitor.js";
 import { PageChain } from "../dist/page-chain.js";
 import { ScheduleSource } from "../dist/schedule-source.js";
+import { StreamCoverage } from "../dist/stream-coverage.js";
 import { runScenarios } from "./scenarios.js";
 
 test("the lag monitor follows the shared scenarios", () => {
@@ -89,5 +90,18 @@ test("the page chain follows the shared scenarios", () => {
       if (expected === "ok") addPage();
       else assert.throws(addPage, /does not follow/, line);
     },
+  });
+});
+
+test("the stream coverage follows the shared scenarios", () => {
+  let coverage;
+  const makeRound = (round) => ({ epoch: 1, round: BigInt(round) });
+  return runScenarios("stream-coverage", {
+    start: () => (coverage = new StreamCoverage()),
+    promise: ([round, first, last, expected], line) =>
+      assert.equal(coverage.addPromise(makeRound(round), Number(first), Number(last)), expected === "earlier", line),
+    outcome: ([first, sequence, kind]) => coverage.addOutcome(Number(first), Number(sequence), kind === "cancel"),
+    check: ([round, first, sequence, expected], line) =>
+      assert.equal(coverage.isGapFree(makeRound(round), Number(first), Number(sequence)), expected === "free", line),
   });
 });

@@ -6,6 +6,7 @@ import { join } from "node:path";
 import { decode, encode, openTlsTransport, parseKeyFile, Trader } from "@tuvalo/sdk";
 
 import { waitUntil } from "../../../tests/harness/devnet.js";
+import { getFirstAwaited } from "../dist/action-stream.js";
 import { Order } from "../dist/order.js";
 import { ValidatorMessage } from "../dist/schema/messages.js";
 import { SentBundle } from "../dist/sent-bundle.js";
@@ -107,12 +108,13 @@ export function interceptMessages(alterMessage, isSent = () => true) {
 
 /** Adds an unsigned bundle with the next positions of its stream to `tracker`. `orderIds` are hexadecimal. */
 export function trackBundle(tracker, orderIds, expiryHeight, { witnessDigest, namedCancelIds = [] } = {}) {
-  const signedOrders = orderIds.map((id) => ({
+  const positions = orderIds.map(() => tracker.stream.takePosition(false));
+  const signedOrders = orderIds.map((id, index) => ({
     order: Object.assign(new Order(() => ""), { id }),
-    sequence: tracker.stream.takePosition(false).sequence,
+    sequence: positions[index].sequence,
     isNamedCancel: namedCancelIds.includes(id),
   }));
-  const bundle = new SentBundle({ witnessDigest }, signedOrders, expiryHeight);
+  const bundle = new SentBundle({ witnessDigest }, signedOrders, expiryHeight, getFirstAwaited(positions[0]));
   tracker.addBundle(bundle, 0);
   const orders = signedOrders.map(({ order }) => order);
   return { bundle, orders, order: orders[0] };

@@ -290,7 +290,7 @@ TEST_F(ClientTest, DoesNotTakeAPushedResultOfAStalledValidatorForAFreshOne) {
   chain.loop.run_for(20ms);
   const Height height = chain.get_height();
   for (auto& validator : chain.validators)
-    validator.ingress->set_status({protocol::ChainState::stalled, height + 1, 60s});
+    validator.ingress->set_status({protocol::ChainState::stalled, height + 1, chain.loop.get_now() - 60s});
   chain.make_block();
   ASSERT_TRUE(trader.wait_until_resolved());
   chain.loop.run_for(2ms);

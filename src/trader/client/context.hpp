@@ -9,6 +9,7 @@
 #include "client/head_tracker.hpp"
 #include "client/heartbeat_monitor.hpp"
 #include "client/order_queue.hpp"
+#include "client/stream_coverage.hpp"
 #include "client/update_stream.hpp"
 
 namespace tuvalo::client {
@@ -19,6 +20,7 @@ struct Account {
   std::optional<UpdateStream> stream;  // Empty until the client has a height.
   std::optional<bool> is_authorized;   // The last answer of the client's validator.
   ActionStream actions;
+  StreamCoverage coverage;
   std::vector<QueuedAction> queued_actions;  // From Client::enqueue(), and in no bundle yet.
   // The latest refusals for any kind of load, and for the account's own quota.
   Instant load_refusal_time = Instant::min();

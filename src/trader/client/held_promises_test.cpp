@@ -74,17 +74,35 @@ TEST_P(EarlyPromiseTest, IsReportedAsEvidenceBeforeADrop) {
   EXPECT_EQ(trader.preconfirmed, trader.dropped);
 }
 
+// See journal/bugs/c85-sequenced-behind-a-stream-gap.md.
+TEST_P(EarlyPromiseTest, OfAnOrderBehindAGapInItsStreamIsNotSequencedUntilItsOutcome) {
+  ASSERT_TRUE(trader.client->take_stream_position(account, false));
+  const QueuedAction order{protocol::TradingAction(protocol::PlaceOrder{}), {}};
+  const UnsignedBundle prepared = trader.client->prepare_bundle(account, {&order, 1}, false).value();
+  ASSERT_TRUE(trader.client->submit_signed(
+      account, crypto::sign_bundle(chain.chain_id, make_test_key(0), prepared.bundle, prepared.bundle.salt), 99));
+  chain.loop.run_for(20ms);
+  open_round(1);
+  EXPECT_EQ(trader.preconfirmed.size(), 1);
+  EXPECT_EQ(trader.sequenced.size(), 0);
+  chain.is_halted = false;
+  ASSERT_TRUE(trader.wait_until_resolved());
+  EXPECT_EQ(trader.sequenced.size(), 1);
+}
+
 TEST(HeldPromises, OnlyTheSenderReleasesAPromise) {
   const protocol::Epoch epoch(1);
   const auto promise = std::make_shared<Preconfirmed>();
   promise->message.promise.promise = {epoch, protocol::Round(11)};
-  HeldPromises held;
-  held.release_promises(0, {epoch, protocol::Round(10)});
-  EXPECT_TRUE(held.must_hold(1, *promise));
+  HeldPromises held([](BundleNumber /*number*/, const protocol::Promise& /*terms*/) { return true; });
+  held.set_open_round(0, {epoch, protocol::Round(10)});
+  EXPECT_TRUE(held.must_hold(7, 1, *promise));
   held.add_promise(7, 1, promise);
   held.add_promise(7, 2, promise);
-  EXPECT_THAT(held.release_promises(0, {epoch, protocol::Round(11)}), testing::IsEmpty());
-  EXPECT_THAT(held.release_promises(2, {epoch, protocol::Round(11)}), testing::SizeIs(1));
+  held.set_open_round(0, {epoch, protocol::Round(11)});
+  EXPECT_THAT(held.release_promises(), testing::IsEmpty());
+  held.set_open_round(2, {epoch, protocol::Round(11)});
+  EXPECT_THAT(held.release_promises(), testing::SizeIs(1));
   EXPECT_TRUE(held.is_empty());
 }
 

@@ -28,6 +28,7 @@ struct Bundle {
   protocol::Height expiry_height{};
   uint64_t stream_id = 0;
   uint64_t first_sequence = 0;  // Zero unless it is in this client's stream for the account.
+  uint64_t first_awaited = 0;   // The lowest sequence that it waits for. Zero if it waits for none.
   boost::container::small_vector<Order, 1> orders{};
   std::shared_ptr<crypto::ProvenBundle> contents{};  // Null for an AwaitedAction. It has proofs once it has left.
   // A Register or a resumed bundle. No stream orders it before the account's next actions, so those are held back

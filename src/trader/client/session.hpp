@@ -138,6 +138,8 @@ class Session final : public Client,
   void schedule_login_retry(AccountIndex account);
   Result<> handle(Link& link, protocol::Preconfirmation& message);
   Result<> handle(Link& link, const protocol::OpenRound& round);
+  bool is_gap_free(BundleNumber number, const protocol::Promise& promise);
+  void release_held_promises();
   void report_sequenced(Bundle& bundle, const PreconfirmedPtr& promise);
   Result<> handle(Link& link, const protocol::Refusals& refusals);
   Result<> handle(Link& link, const protocol::ProvenUpdates& updates);
@@ -191,7 +193,7 @@ class Session final : public Client,
   Reader reader_;
   Synchronizer synchronizer_{context_};
   OrderQueue orders_;
-  HeldPromises held_promises_;
+  HeldPromises held_promises_{std::bind_front(&Session::is_gap_free, this)};
   protocol::PromiseRouter router_{
       [this](protocol::ValidatorIndex leader) { return find_leader_link(leader) != nullptr; }};
   ScheduleSource schedule_source_;

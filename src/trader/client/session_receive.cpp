@@ -191,7 +191,7 @@ Result<> Session::handle(Link& link, protocol::Preconfirmation& message) {
   }
   const protocol::ValidatorIndex leader = TUVALO_TRY(context_.get_verifier().verify_preconfirmation(message));
   const auto preconfirmed = std::make_shared<const Preconfirmed>(Preconfirmed{leader, std::move(message)});
-  const bool must_hold = held_promises_.must_hold(*link.get_validator(), *preconfirmed);
+  bool has_filled_gap = false;
   monitor_.on_preconfirmation(context_.get_now());
   for (const crypto::OrderFingerprint& promised : preconfirmed->message.orders) {
     Bundle* bundle = find_awaited_bundle(promised);
@@ -201,21 +201,40 @@ Result<> Session::handle(Link& link, protocol::Preconfirmation& message) {
         context_.get_listener().on_preconfirmed(order, preconfirmed);
       });
     }
-    if (must_hold && !bundle->has_outcome) {
+    if (bundle->first_sequence != 0) {
+      has_filled_gap |= context_.accounts[bundle->account].coverage.add_promise(
+          preconfirmed->message.promise.promise, bundle->first_sequence,
+          bundle->get_sequence(bundle->orders.size() - 1));
+    }
+    if (held_promises_.must_hold(bundle->number, *link.get_validator(), *preconfirmed)) {
       held_promises_.add_promise(bundle->number, *link.get_validator(), preconfirmed);
     } else {
-      held_promises_.take_promise(bundle->number);
+      held_promises_.remove_bundle(bundle->number);
       report_sequenced(*bundle, preconfirmed);
     }
   }
+  if (has_filled_gap) release_held_promises();
   return {};
 }
 
 Result<> Session::handle(Link& link, const protocol::OpenRound& round) {
   if (!link.get_validator()) return {};
-  for (const auto& [number, promise] : held_promises_.release_promises(*link.get_validator(), round))
-    report_sequenced(*orders_.find_bundle(number), promise);
+  held_promises_.set_open_round(*link.get_validator(), round);
+  release_held_promises();
   return {};
+}
+
+bool Session::is_gap_free(BundleNumber number, const protocol::Promise& promise) {
+  const Bundle& bundle = *orders_.find_bundle(number);
+  if (bundle.first_awaited == 0 || std::ranges::all_of(bundle.orders, &Order::is_named_cancel)) return true;
+  // The client does not know what became of another stream's actions.
+  return bundle.first_sequence != 0 &&
+         context_.accounts[bundle.account].coverage.is_gap_free(promise, bundle.first_awaited, bundle.first_sequence);
+}
+
+void Session::release_held_promises() {
+  for (const auto& [number, promise] : held_promises_.release_promises())
+    report_sequenced(*orders_.find_bundle(number), promise);
 }
 
 void Session::report_sequenced(Bundle& bundle, const PreconfirmedPtr& promise) {
@@ -269,6 +288,7 @@ Result<> Session::handle(Link& link, const protocol::ProvenUpdates& updates) {
     }
     deliver_kept_updates(*account);
   }
+  release_held_promises();
   is_review_due_ = true;
   return {};
 }
@@ -303,11 +323,14 @@ void Session::deliver(AccountIndex account, const protocol::ResultHeader& header
   report_outcomes(account, header, update);
 }
 
+// The bundle's other orders may still wait in the stream, so its promise stays held.
 void Session::sequence_executed_orders(const protocol::AccountUpdate& update) {
+  if (held_promises_.is_empty()) return;
   for (const protocol::OrderOutcome& outcome : update.outcomes) {
-    Bundle* bundle = held_promises_.is_empty() ? nullptr : orders_.find_order(outcome.order_id).bundle;
+    const auto [bundle, index] = orders_.find_order(outcome.order_id);
     if (bundle == nullptr || bundle->is_sequenced) continue;
-    if (const auto promise = held_promises_.take_promise(bundle->number)) report_sequenced(*bundle, promise);
+    if (const PreconfirmedPtr promise = held_promises_.find_promise(bundle->number))
+      context_.get_listener().on_sequenced(make_ref(*bundle, index), promise);
   }
 }
 
@@ -318,8 +341,15 @@ void Session::report_outcomes(AccountIndex account, const protocol::ResultHeader
     if (bundle == nullptr || bundle->account != account) continue;
     monitor_.on_saved(bundle->is_preconfirmed);
     bundle->has_outcome = true;
-    const bool is_ordered = !bundle->orders[index].is_named_cancel && protocol::has_advanced_stream(outcome.refusal);
-    context_.accounts[account].actions.record_outcome(bundle->get_sequence(index), !outcome.refusal, is_ordered);
+    const uint64_t sequence = bundle->get_sequence(index);
+    const bool is_named_cancel = bundle->orders[index].is_named_cancel;
+    const bool has_advanced = protocol::has_advanced_stream(outcome.refusal);
+    Account& owner = context_.accounts[account];
+    owner.actions.record_outcome(sequence, !outcome.refusal, has_advanced && !is_named_cancel);
+    if (has_advanced) {
+      const uint64_t first_awaited = bundle->first_awaited != 0 ? bundle->first_awaited : bundle->first_sequence;
+      owner.coverage.add_outcome(first_awaited, sequence, is_named_cancel);
+    }
     resolve_order(*bundle, index);
     context_.get_listener().on_saved(make_ref(*bundle, index), {header, update, outcome});
   }
@@ -333,7 +363,7 @@ void Session::deliver_kept_updates(AccountIndex account) {
 
 void Session::resolve_order(Bundle& bundle, size_t order_index) {
   orders_.resolve_order(bundle, order_index);
-  if (bundle.unresolved_count == 0 && !bundle.is_sequenced) held_promises_.take_promise(bundle.number);
+  if (bundle.unresolved_count == 0 && !bundle.is_sequenced) held_promises_.remove_bundle(bundle.number);
 }
 
 void Session::on_drop_decision(AccountIndex account, const DropDecision& decision) {

@@ -206,6 +206,8 @@ Bundle Session::make_bundle(AccountIndex account, crypto::SignedBundle contents,
     const Account* owner = account < context_.accounts.size() ? &context_.accounts[account] : nullptr;
     if (owner != nullptr && header.account == owner->id && header.stream_id == owner->actions.get_id())
       bundle.first_sequence = header.first_sequence;
+    if (header.awaited_count > 0)
+      bundle.first_awaited = header.awaited_count < UINT16_MAX ? header.first_sequence - header.awaited_count : 1;
   } else {
     actions.emplace_back();
   }

@@ -13,7 +13,8 @@ protocol::ChainState get_state_at_age(protocol::ChainState state, Duration age);
 struct ChainStatus {
   protocol::ChainState state = protocol::ChainState::catching_up;
   protocol::Height finalized_height;
-  Duration age{};
+  // The block became final no earlier. An age would be too low by the time that this status waits for the ingress.
+  Instant finality_time{};
   bool is_behind_quorum = false;  // This validator's execution trails that of a quorum by several blocks.
   bool is_quorum_lost = false;    // As protocol::Status::is_quorum_lost.
 };

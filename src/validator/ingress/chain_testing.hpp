@@ -270,7 +270,7 @@ class ScriptedChain : public protocol::TestChain {
       if (!validator.ingress) continue;
       const Duration age = loop.get_now() - validator.result_time;
       validator.ingress->set_status({age > 500ms ? protocol::ChainState::stalled : protocol::ChainState::live,
-                                     get_height(), age, false, is_quorum_lost});
+                                     get_height(), validator.result_time, false, is_quorum_lost});
       validator.send_grant();
     }
     loop.post_after(50ms, [this] { tick(); });

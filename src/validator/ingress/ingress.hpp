@@ -69,7 +69,7 @@ class Ingress {
   // See Batcher::set_cutoff_time().
   virtual void set_cutoff_time(Instant time) = 0;
   virtual void set_leader_view(const LeaderView& view) = 0;
-  // See protocol::OpenRound.
+  // See protocol::OpenRound. `slot` never decreases.
   virtual void set_open_slot(const promises::Slot& slot) = 0;
   // Before it returns, Backend::track_promises() has had every order promised under the previous reservation.
   virtual void set_reservation(std::optional<promises::Reservation> reservation) = 0;

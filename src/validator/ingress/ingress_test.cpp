@@ -87,12 +87,24 @@ TEST_F(IngressTest, ReportsAStallWithoutWaitingForANewStatus) {
   trader.log_in();
   chain.is_halted = true;
   trader.collect<Status>();
-  validator.ingress->set_status({ChainState::live, chain.get_height(), 1500ms});
+  validator.ingress->set_status({ChainState::live, chain.get_height(), chain.loop.get_now() - 1500ms});
   trader.send(StatusRequest{});
   const auto statuses = trader.collect<Status>();
   ASSERT_THAT(statuses, SizeIs(2));
   EXPECT_EQ(statuses[0].state, ChainState::live);
   EXPECT_EQ(statuses[1].state, ChainState::stalled);
+}
+
+TEST_F(IngressTest, TheAgeIncludesTheTimeThatAStatusWaitedForTheIngress) {
+  const ChainStatus queued{ChainState::live, chain.get_height(), chain.loop.get_now()};
+  chain.is_halted = true;
+  trader.log_in();
+  chain.loop.run_for(2s);
+  validator.ingress->set_status(queued);
+  trader.send(StatusRequest{});
+  const Status status = trader.collect<Status>(5ms).back();
+  EXPECT_GE(status.age_ms, 2'000);
+  EXPECT_EQ(status.state, ChainState::stalled);
 }
 
 TEST_F(IngressTest, NamesWhatIsWrongWithTheFirstMessage) {
@@ -364,7 +376,7 @@ TEST_F(IngressTest, ValidatorBehindAQuorumDisconnectsOnlyTheDirectClientsThatItI
   trader.send(Subscribe{true, true});
   leader_link.send(Subscribe{false, false});
   EXPECT_EQ(trader.get_disconnect_reason(), "none");
-  validator.ingress->set_status({protocol::ChainState::live, chain.get_height(), 0ms, true});
+  validator.ingress->set_status({protocol::ChainState::live, chain.get_height(), chain.loop.get_now(), true});
   EXPECT_EQ(trader.get_disconnect_reason(), "catching_up");
   EXPECT_EQ(light_trader.get_disconnect_reason(), "none");
   EXPECT_EQ(leader_link.get_disconnect_reason(), "none");

@@ -108,7 +108,6 @@ void Server::charge_block(protocol::Height height, std::span<const execution::Ac
 
 void Server::set_status(const ChainStatus& status) {
   status_ = status;
-  status_time_ = get_now();
   expiry_window_.is_stalled = status.state == protocol::ChainState::stalled;
   if (status.state == protocol::ChainState::catching_up) disconnect_all("the validator fell behind the chain");
   if (status.is_behind_quorum) disconnect_direct_clients();
@@ -124,7 +123,7 @@ void Server::accept(net::ConnectionPtr connection) {
 
 void Server::update_owner(Session& session, const protocol::AccountId& account) {
   if (session.owner || !credits_.is_funded(account)) return;
-  sessions_.set_owner(session, account);
+  sessions_.set_owner(session, OwnerKey::create(account, session.logins.at(account).key));
   schedule_eviction();
 }
 
@@ -202,7 +201,7 @@ Server::Handled Server::handle(Session& session, const protocol::StatusRequest& 
 }
 
 protocol::Status Server::make_status() const {
-  const Duration age = std::max(Duration::zero(), status_.age + (get_now() - status_time_));
+  const Duration age = std::max(Duration::zero(), get_now() - status_.finality_time);
   return {get_state_at_age(status_.state, age), get_epoch(),  get_height(),
           static_cast<uint64_t>(age / 1ms),     std::nullopt, status_.is_quorum_lost};
 }

@@ -190,7 +190,6 @@ class Server final : public Ingress, public std::enable_shared_from_this<Server>
   // The newest of this epoch and the previous one, so no order is published under an older key than its trader chose.
   execution::EpochKeyPtr batch_key_;
   ChainStatus status_;
-  Instant status_time_;
   std::optional<protocol::ResultCertificate> certificate_;
   std::deque<protocol::ResultCertificate> earlier_certificates_;
   // The result that `certificate_` certifies, and the sessions that may still await their updates of it.

@@ -236,9 +236,7 @@ void Server::send_preconfirmation(SessionId id, protocol::Preconfirmation precon
   if (session == nullptr) return;
   if (open_slot_ && !session->validator_key) {
     const promises::Slot slot = promises::get_slot(preconfirmation);
-    // `open_slot_` also moves back, when a leader that was down or abstained returns.
-    if (!session->announced_open_slot || (slot <= session->announced_open_slot) != (slot <= open_slot_))
-      push_open_slot(*session);
+    if (slot > session->announced_open_slot) push_open_slot(*session);
     session->last_promised_slot = std::max(session->last_promised_slot, slot);
     if (slot > session->announced_open_slot) open_slot_subscribers_.insert(id);
   }

@@ -39,19 +39,6 @@ TEST_F(OpenRoundTest, IsSentUntilItReachesThePromisedRound) {
   EXPECT_THAT(open_round(101), testing::ElementsAre(98, 99, 100));
 }
 
-// See journal/bugs/c84-open-round-moves-back.md.
-TEST_F(OpenRoundTest, IsCorrectedBeforeAPromiseOnceItHasMovedBack) {
-  trader.log_in();
-  open_round(160);
-  trader.send(trader.make_promise_request(1));
-  ASSERT_EQ(trader.collect<Preconfirmation>().size(), 1);
-  EXPECT_THAT(open_round(98), testing::ElementsAre(160));
-  trader.send(trader.make_promise_request(1));
-  ASSERT_EQ(trader.collect<Preconfirmation>().size(), 2);
-  EXPECT_TRUE(std::holds_alternative<Preconfirmation>(trader.received.back()));
-  EXPECT_THAT(open_round(100), testing::ElementsAre(160, 98, 100));
-}
-
 class OvertakenActionTest : public testing::Test {
  protected:
   OvertakenActionTest() {

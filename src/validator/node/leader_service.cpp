@@ -90,12 +90,15 @@ void LeaderService::on_cutoff_notice(const consensus::Consensus& consensus, prot
   update_open_slot(consensus);
 }
 
+// A leader that is down or abstains can return, so only its cutoff, its proposal or the end of its round closes a slot.
 void LeaderService::update_open_slot(const consensus::Consensus& consensus) {
   const protocol::Committee& committee = *consensus.get_committee();
-  Slot slot{committee.get_epoch(), consensus.get_open_round()};
-  if (cutoff_slots_[committee.get_leader(slot.round)] == slot) slot.round = consensus.get_open_round(slot.round + 1);
-  if (std::exchange(open_slot_, slot) != slot)
-    ingress_.post([slot](ingress::Ingress& ingress) { ingress.set_open_slot(slot); });
+  Slot slot{committee.get_epoch(), consensus.get_current_slot().round};
+  if (last_accepted_ && Slot{last_accepted_->block->epoch, last_accepted_->block->round} == slot) ++slot.round;
+  while (cutoff_slots_[committee.get_leader(slot.round)] == slot) ++slot.round;
+  if (slot <= open_slot_) return;
+  open_slot_ = slot;
+  ingress_.post([slot](ingress::Ingress& ingress) { ingress.set_open_slot(slot); });
 }
 
 protocol::BlockPtr LeaderService::find_current_proposal() const {

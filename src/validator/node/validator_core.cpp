@@ -100,7 +100,7 @@ void ValidatorCore::save_finality_time(Instant time) {
   archive_->post([this, time] { finality_time_file_.save_time(time); });
 }
 
-api::BlockAge ValidatorCore::compute_certified_block_age(const ledger::LedgerStatus& ledger) {
+api::BlockAge ValidatorCore::compute_certified_block_age(const ledger::LedgerStatus& ledger, Instant now) {
   api::AgeEvidence evidence{.started_at = started_at_, .block_time_ms = ledger.certified_time_ms};
   if (ledger.certified_epoch.value < committees_.size()) {
     evidence.time_before_finality = consensus_->get_consensus().find_time_before_finality(
@@ -112,12 +112,14 @@ api::BlockAge ValidatorCore::compute_certified_block_age(const ledger::LedgerSta
     evidence.inherited_time =
         consensus_->get_consensus().find_inherited_time(*committee_, finality_time_file_.get_inherited_time());
   }
-  return api::compute_block_age(evidence, clock_.get_now(), get_chain_time_ms());
+  return api::compute_block_age(evidence, now, get_chain_time_ms());
 }
 
 void ValidatorCore::update_status() {
   const ledger::LedgerStatus ledger = ledger_->get_status();
-  const api::BlockAge age = compute_certified_block_age(ledger);
+  // The process can be paused at any point, so the age and `status_time_` share one reading of the clock.
+  const Instant now = clock_.get_now();
+  const api::BlockAge age = compute_certified_block_age(ledger, now);
   const consensus::Consensus& consensus = consensus_->get_consensus();
   const health::Connectivity connectivity = peers_.get_connectivity(clock_.get_now());
   ValidatorStatus status{ChainState::live,
@@ -165,7 +167,7 @@ void ValidatorCore::update_status() {
   }
   const std::lock_guard lock(status_mutex_);
   status_ = status;
-  status_time_ = clock_.get_now();
+  status_time_ = now;
 }
 
 bool ValidatorCore::is_following_chain() const {

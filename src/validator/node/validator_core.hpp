@@ -101,10 +101,10 @@ class ValidatorCore final : public Validator, private ledger::Host {
   // Whether blocks would carry its reports and attestations. In a halt they would only fill its lane.
   bool is_following_chain() const;
   ingress::ChainStatus get_chain_status() const {
-    return {status_.state, status_.finalized_height, status_.age, is_behind_quorum_, is_quorum_lost_};
+    return {status_.state, status_.finalized_height, status_time_ - status_.age, is_behind_quorum_, is_quorum_lost_};
   }
   void save_finality_time(Instant time);
-  api::BlockAge compute_certified_block_age(const ledger::LedgerStatus& ledger);
+  api::BlockAge compute_certified_block_age(const ledger::LedgerStatus& ledger, Instant now);
   uint64_t get_chain_time_ms() { return consensus_->get_consensus().get_chain_time_ms(clock_.get_now()); }
 
   ValidatorConfig config_;
