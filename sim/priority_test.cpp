@@ -39,6 +39,37 @@ TEST_F(PriorityTest, HoldsUnderLoadWhileOneLeaderLacksTheOrders) {
   }
 }
 
+// Leaders that were down or abstained return after each halt. See journal/bugs/c84-open-round-moves-back.md.
+TEST_F(PriorityTest, HoldsWhenLeadersReturnFromAHalt) {
+  start({.stakes_usd = std::vector<uint64_t>(7, 10'000), .epoch_blocks = 10'000, .max_network_delay = 20ms});
+  std::deque<LoadGenerator> generators;
+  for (HostId host = 0; host < 4; ++host) generators.emplace_back(*cluster, 40 + host, 2 * host);
+  ASSERT_TRUE(wait_until([&] { return std::ranges::all_of(generators, &LoadGenerator::is_registered); }));
+  for (LoadGenerator& generator : generators) generator.set_rate(100);
+  for (HostId first_host = 0; first_host < 14; ++first_host) {
+    for (const HostId offset : {0, 1, 3})
+      get_host((first_host + offset) % 7).conditions.paused_until = cluster->scheduler.get_now() + 1300ms;
+    run_for(2500ms);
+  }
+  for (LoadGenerator& generator : generators) generator.set_rate(0);
+  ASSERT_TRUE(wait_until([&] { return std::ranges::none_of(generators, &LoadGenerator::get_unresolved_count); }));
+
+  std::vector<LoadRecord> records;
+  for (const LoadGenerator& generator : generators) std::ranges::copy(generator.get_records(), back_inserter(records));
+  size_t sequenced_count = 0;
+  size_t overtaken_count = 0;
+  for (const LoadRecord& order : records) {
+    if (!order.finality_delay || !cluster->checker.find_block(protocol::Epoch(1), order.sequenced_round)) continue;
+    ++sequenced_count;
+    overtaken_count += std::ranges::any_of(records, [&](const LoadRecord& later) {
+      return later.send_time - order.send_time > order.sequencing_delay && later.finality_delay &&
+             later.saved_height < order.saved_height;
+    });
+  }
+  EXPECT_GT(sequenced_count, 1'000);
+  EXPECT_EQ(overtaken_count, 0) << "of " << sequenced_count;
+}
+
 // Short pauses queue a leader's tasks, so a batch of its own lane can arrive directly before it builds its block. See
 // journal/bugs/c82-newest-batch-executes-first.md.
 TEST_F(PriorityTest, ALeadersNewestBatchDoesNotPrecedeSequencedOrdersOfItsBlock) {

@@ -41,3 +41,15 @@ test("C51: a verification that spends a withdrawal and cannot print it exits wit
   await assert.rejects(runTuvalo(...spendCommand), /already used/);
   assert.match(await runTuvalo(...command), new RegExp(withdrawal.id));
 });
+
+test("C96: an order whose result cannot be printed names its id", async (context) => {
+  const fullDevice = await open("/dev/full", "w");
+  context.after(() => fullDevice.close());
+  const order = ["order", "place", "buy", "0.001", "BTCUSDC", "--price", "market", "--id", "4711"];
+  const child = spawn(tuvaloProgram, [...order, "--devnet", devnet.directory, "--trader", "0"], {
+    stdio: ["ignore", fullDevice.fd, "pipe"],
+  });
+  const [errors, [exitCode]] = await Promise.all([child.stderr.toArray(), once(child, "exit")]);
+  assert.match(errors.join(""), /"id":"4711"/);
+  assert.equal(exitCode, 3);
+});

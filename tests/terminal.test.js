@@ -57,6 +57,11 @@ test("two traders trade, and see the fill in their orders, positions and balance
   assert.equal((await readReport(1, "balance")).balance, (10_000 - fill.fee).toFixed(6));
   assert.match((await runAsTrader(1, "positions")).output, /^MARKET +SIZE +ENTRY PRICE.*\nBTCUSDC +0\.010* /m);
 
+  assertFailure(
+    await runAsTrader(0, `order cancel ${ask.id} --market ETHUSDC`),
+    1,
+    /is open in BTCUSDC, not in ETHUSDC/,
+  );
   const [cancelled] = (await readReport(0, `order cancel ${ask.id}`)).cancelled_orders;
   assert.equal(Number(cancelled.cancelled_size), 0.02);
   assertFailure(await runAsTrader(0, `order cancel ${ask.id}`), 1, /is not open/);

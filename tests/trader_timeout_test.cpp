@@ -18,6 +18,20 @@ TEST(TraderTimeoutTest, TheLongestDurationWaits) {
   EXPECT_TRUE(trader->submit(protocol::CancelAll{}).wait_until_final(Duration::max()));
 }
 
+TEST(TraderTest, AnActionThatRequiresAnUnsentOneIsNotSent) {
+  const Cluster cluster;
+  const auto trader = require_value(
+      client::Trader::connect({.client = {require_value(client::ChainVerifier::create(cluster.get_devnet().genesis))},
+                               .account = {cluster.get_devnet().derive_trader_keys(0).account_key},
+                               .connect_timeout = 120s}));
+  trader->submit(protocol::CancelAll{});
+  trader->submit(protocol::CancelAll{}, protocol::max_expiry_blocks + 1);
+  const auto dependent = trader->submit_batch({protocol::CancelAll{}}, {.requires_predecessor = true});
+  const auto progress = dependent.at(0).wait_until_final(120s);
+  ASSERT_FALSE(progress);
+  EXPECT_EQ(progress.error().message, "the order was not sent: predecessor_not_sent");
+}
+
 TEST(TraderTimeoutTest, PastEpochsRestartTheConnectTimeout) {
   const Cluster cluster({"--epoch-blocks", "60"});
   wait_for_staking(cluster, [](const execution::StakingView& view) { return view.epoch.epoch > protocol::Epoch(4); });

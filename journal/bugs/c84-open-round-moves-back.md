@@ -7,8 +7,10 @@
 **Cause.** The open round passes over leaders that abstain or are down. In a halt all of them can abstain, and the log showed an open round 64 rounds ahead of the current one. It moves back when they return.
 But an ingress repeated `OpenRound` only for a promise above the round that it had last named to that client. The client kept the high round, and took every promise below it for sequenced.
 
-**Fix.** Before a promise, an ingress sends `OpenRound` whenever the round that it last named and its current one disagree about that promise. Both SDKs already accept a lower round.
+**First fix, in release 0.6.0.** An ingress repeated `OpenRound` once it had moved back. That left the cause: a promise that was sent while an earlier leader counted as abstaining or down
+lost to that leader's block when it returned. A second independent tester (a model) showed that with the same pauses.
 
-A promise that is sent while an earlier leader still counts as abstaining or down can lose to that leader's block if it returns. `docs/sdk.md` states this limit.
+**Fix.** The open round no longer relies on any suspicion. Only a leader's cutoff notice, its proposal or the end of its round closes a round. A round that ends by a timeout certificate can still get its block,
+but only one that was proposed before that certificate. So the open round never moves back, and the correction is deleted. [The decision](../decisions/sequenced-meaning.md) has the cost.
 
-**Test.** `OpenRoundTest.IsCorrectedBeforeAPromiseOnceItHasMovedBack` failed before the fix.
+**Test.** `PriorityTest.HoldsWhenLeadersReturnFromAHalt` replaces `OpenRoundTest.IsCorrectedBeforeAPromiseOnceItHasMovedBack`.

@@ -56,8 +56,8 @@ export class AccountClient implements SessionHandler {
   readonly queue: BundleQueue;
   readonly tracker: OrderTracker;
   readonly witnesses: WitnessLinks;
+  readonly progressChecker: ProgressChecker;
   private readonly sender: OrderSender;
-  private readonly progressChecker: ProgressChecker;
   private readonly dropProver: DropProver;
   private readonly updateChecker: UpdateChecker;
   private readonly refusalSearch: RefusalSearch;
@@ -96,7 +96,6 @@ export class AccountClient implements SessionHandler {
       },
     });
     this.hasDeliveredHeight = resumeAfter !== undefined;
-    this.raiseUpdateHeight(resumeAfter ?? 0n);
     this.witnesses = new WitnessLinks(context);
     this.progressChecker = new ProgressChecker(this.session, this.witnesses);
     this.dropProver = new DropProver(context, this.witnesses, (cause, validator) =>

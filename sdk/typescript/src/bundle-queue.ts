@@ -67,7 +67,7 @@ export class BundleQueue {
   private window = { orderCount: Infinity, endTimeMs: -Infinity };
 
   constructor(
-    private readonly signer: Pick<BundleSigner, "signSubmissions">,
+    private readonly signer: Pick<BundleSigner, "signSubmissions" | "isPredecessorOverdue">,
     private readonly stream: ActionStream,
     private readonly sink: BundleSink,
   ) {}
@@ -136,6 +136,7 @@ export class BundleQueue {
       slotCount + maxBundleSlotCount <= maxPacketSlotCount
     ) {
       if (isWindowFull && this.submissions[0]?.batch.kind !== "cancels") break;
+      if (this.submissions[0]?.requiresPredecessor === true && this.signer.isPredecessorOverdue()) break;
       const submissions = this.takeSubmissions(this.countNextBundle(nowMs));
       const [first] = submissions as [Submission];
       this.registration = first.batch.kind === "registration" ? first.orders[0] : undefined;

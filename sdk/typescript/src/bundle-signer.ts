@@ -5,6 +5,7 @@ import { requiresPredecessorFlag } from "./action-slots.js";
 import { getFirstAwaited } from "./action-stream.js";
 import type { ActionStream, StreamPosition } from "./action-stream.js";
 import { joinBytes } from "#platform";
+import { maxExpiryBlocks } from "./chain-head.js";
 import { encode } from "./codec.js";
 import { formatOrderId, saltSize, signBundle, slotSize } from "./crypto/bundle.js";
 import { Prover } from "./crypto/proof.js";
@@ -30,12 +31,21 @@ const noStream: StreamPosition = { id: 0n, sequence: 0, awaitedCount: 0, require
 
 export class BundleSigner {
   private prover: Prover | undefined;
+  /** The last action that was signed. It executes above `height`. */
+  private predecessor: { readonly order: Order; readonly height: bigint } | undefined;
 
   constructor(
     private readonly context: LinkContext,
     private readonly session: Session,
     private readonly stream: ActionStream,
   ) {}
+
+  /** Whether an action that requires the last one must wait for its outcome, because the chain may forget the stream. */
+  isPredecessorOverdue(): boolean {
+    const { predecessor } = this;
+    if (predecessor === undefined || predecessor.order.isFinal) return false;
+    return this.session.head.height > predecessor.height + BigInt(maxExpiryBlocks / 2);
+  }
 
   /** The first of `submissions` gives the bundle its kind and its expiry. */
   signSubmissions(submissions: readonly Submission[], nowMs: number): SentBundle {
@@ -60,7 +70,13 @@ export class BundleSigner {
     const { blockIntervalMs, proofIterationCount } = verifier.genesis;
     const { height, timeMs } = head.computeExpiry(expiryBlocks, blockIntervalMs, nowMs, link?.minRoundTripMs);
     const mayWait = !isRegistration && placed.some(({ isNamedCancel }) => !isNamedCancel);
-    const expiryHeight = mayWait ? this.stream.raiseExpiryHeight(height) : height;
+    let expiryHeight = mayWait ? this.stream.raiseExpiryHeight(height) : height;
+    if (firstPosition?.requiresPredecessor === true && this.predecessor?.order.isFinal === false) {
+      // In a later block the chain may have forgotten the stream.
+      const lastHeight = this.predecessor.height + 1n + BigInt(maxExpiryBlocks);
+      if (expiryHeight > lastHeight) expiryHeight = lastHeight;
+    }
+    this.predecessor = { order: placed.at(-1)?.order as Order, height: head.height };
     const { id, sequence, awaitedCount } = firstPosition ?? noStream;
     const header = encode(BundleHeader, {
       account: isRegistration ? new Uint8Array(signer.accountId.length) : signer.accountId,

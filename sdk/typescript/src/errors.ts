@@ -13,6 +13,11 @@ export class UnsupportedVersionError extends Error {
   override name = "UnsupportedVersionError";
 }
 
+/** A validator has refused the connection while it catches up. The message has its height and that height's age. */
+export class CatchingUpError extends Error {
+  override name = "CatchingUpError";
+}
+
 export class TimeoutError extends Error {
   override name = "TimeoutError";
 }

@@ -31,6 +31,7 @@ const maxRefusalStreakMs = 1000;
 // A faulty validator can get orders pre-confirmed and still keep them from executing.
 const maxDropStreakMs = 500;
 export const connectTimeoutMs = 500;
+const surveyBaseTimeoutMs = 700;
 const progressTimeoutMs = 1000;
 // A validator that is cut off names no leaders, so pre-confirmations excuse a stall, for up to this much longer.
 const maxExcusedStallMs = 2000;
@@ -76,8 +77,10 @@ export class Session {
   lastReplyTimeMs = 0;
   /** The head when a validator was last left because no result came. */
   stallHeight: bigint | undefined;
-  /** The head covers every block that was final at the start, or over a third of stake has shown a halt. */
+  /** The head covers every block that was final at the start. */
   isSynchronized = false;
+  /** Over a third of stake has been stalled. Those validators may only be hearing of blocks late. */
+  isHaltSuspected = false;
   /** The highest height of a logged-in link that has closed, which had announced every update up to it. */
   linkLossHeight = 0n;
 
@@ -161,9 +164,9 @@ export class Session {
     let previousIndex = preferredValidator === undefined ? undefined : preferredValidator - 1;
     for (let failedRoundCount = 0; !this.isStopped; ++failedRoundCount) {
       await this.findResponsiveTarget(seeds.map((address) => ({ address })));
-      for (let failureCount = 0; verifier.latestEpoch >= 1;) {
+      for (let failureCount = 0; verifier.latestEpoch >= 1 && !this.abortController.signal.aborted;) {
         const { validators } = verifier.getCommittee();
-        if (failureCount === validators.length) break;
+        if (failureCount >= validators.length) break;
         const after = previousIndex ?? (validators[drawInteger(validators.length)] as ValidatorInfo).index;
         const responsive = validators.filter(({ index }) => this.responsiveValidators.has(index) && index !== after);
         // Only the first attempt prefers them, so validators that answer but do not serve cannot hold the client.
@@ -196,6 +199,11 @@ export class Session {
   /** Another validator has sent a message. */
   onLeaderReply(validator: number): void {
     this.responsiveValidators.add(validator);
+  }
+
+  /** For a new connection and one request. It has no backoff, which silent validators cause. */
+  get surveyTimeoutMs(): number {
+    return surveyBaseTimeoutMs + 5 * this.roundTripMs;
   }
 
   scaleTimeout(baseMs: number): number {
@@ -356,8 +364,8 @@ export class Session {
 
   private updateSynchronization(link: ValidatorLink): void {
     if (link.isStalled && this.validator !== undefined) this.stalledValidators.add(this.validator.index);
-    const isHalted = this.context.verifier.getCommittee().exceedsThirds(this.stalledValidators, 1);
-    this.isSynchronized = isHalted || this.head.isFinalAfter(this.startTimeMs);
+    this.isHaltSuspected = this.context.verifier.getCommittee().exceedsThirds(this.stalledValidators, 1);
+    this.isSynchronized = this.head.isFinalAfter(this.startTimeMs);
   }
 
   private addCertificate(certificate: ResultCertificate, isPushed: boolean): void {

@@ -41,7 +41,7 @@ export interface ReadContext {
   /** The `minHeight` of the first read. An earlier heartbeat could hide an update from before the client connected. */
   firstReadHeight: bigint | undefined;
   readonly relay: CertificateRelay;
-  /** The height of the account's latest known update, or `resumeAfter` if that is higher. */
+  /** The height of the account's latest known update. */
   getUpdateHeight(): bigint;
   onForgery(cause: Error, validator: number): void;
 }
@@ -61,6 +61,8 @@ export class SnapshotRead {
   /** A heartbeat must be at or above this height, and the newest as of the block time `headTimeMs`. */
   private readonly minProofHeight: bigint;
   private readonly headTimeMs: bigint;
+  /** Outside a stall, the read awaits a heartbeat at or above it. */
+  private readonly minHeartbeatHeight: bigint;
   /** Set once, if the read awaits the next heartbeat. No round starts sooner. */
   private heartbeatDueTimeMs: number | undefined;
 
@@ -73,7 +75,8 @@ export class SnapshotRead {
     const updateHeight = context.getUpdateHeight();
     this.minProofHeight = updateHeight > context.lastAccountHeight ? updateHeight : context.lastAccountHeight;
     this.headTimeMs = context.session.head.timeMs;
-    context.firstReadHeight ??= minHeight;
+    const firstReadHeight = (context.firstReadHeight ??= minHeight);
+    this.minHeartbeatHeight = context.lastReadHeight > firstReadHeight ? context.lastReadHeight : firstReadHeight;
   }
 
   /** Returns the answer once it is proven. Call it again until then. */
@@ -186,10 +189,11 @@ export class SnapshotRead {
 
   /** Whether the heartbeat is recent enough. If it is not, the read may wait for the next one. */
   private acceptHeartbeat(height: bigint, timeMs: bigint): boolean {
-    const { session, firstReadHeight = 0n } = this.context;
+    const { session } = this.context;
     // The validator is behind.
     if (isHeartbeatSuperseded(timeMs, this.headTimeMs)) return this.acceptsEarlierState(height);
-    if (height >= firstReadHeight || this.hasWaitedInStall(earlierStateDelayMs)) return true;
+    if (height >= this.minHeartbeatHeight) return true;
+    if (this.hasWaitedInStall(earlierStateDelayMs)) return height >= this.context.getUpdateHeight();
     if (this.heartbeatDueTimeMs === undefined) {
       const waitMs = Number(timeMs + heartbeatPeriodMs - session.head.timeMs);
       this.heartbeatDueTimeMs = performance.now() + waitMs + hedgeDelayMs;

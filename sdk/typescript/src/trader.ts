@@ -27,7 +27,7 @@ import type { Signer, TraderKeys } from "./crypto/keys.js";
 import { SigningKey } from "./crypto/schnorr.js";
 import { StealthChannel } from "./crypto/stealth.js";
 import { getElapsedTimeMs } from "./elapsed-time.js";
-import { TimeoutError, toError } from "./errors.js";
+import { CatchingUpError, TimeoutError, toError } from "./errors.js";
 import * as keyChecks from "./key-checks.js";
 import { LoginSigner } from "./login-signer.js";
 import { promisePaths } from "./order-sender.js";
@@ -175,6 +175,8 @@ export class Trader extends EventEmitter<TraderEvents> {
   private closeReason: string | undefined;
   private connectedAtMs = Infinity;
   private lastFailure = "no validator has answered";
+  /** It says more about a halted chain than the failures of unreachable validators that follow it. */
+  private catchUpFailure: string | undefined;
   private reportedState: TraderStatus["state"] = "connecting";
   /** Verified and not yet emitted, in height order. */
   private readonly pendingUpdates: AccountUpdate[] = [];
@@ -398,7 +400,12 @@ export class Trader extends EventEmitter<TraderEvents> {
     const { session, tracker } = this.client;
     let read: SnapshotRead | undefined;
     const runRound = async (link?: ValidatorLink) => {
-      if (!session.isSynchronized && !this.isHaltAssumed(link)) {
+      if (!session.isSynchronized && (session.isHaltSuspected || this.isHaltAssumed(link))) {
+        await this.client.progressChecker.surveyValidators();
+        // Only a login at the head names the account's latest update.
+        if (getMaxHeight(session.link?.height ?? 0n, session.linkLossHeight) < session.head.height)
+          throw new Error(`no validator that took the login has reached height ${session.head.height}`);
+      } else if (!session.isSynchronized) {
         if (link !== undefined) await this.retryWithNewStatus(link, "the validator has shown no new block");
         if (read === undefined) throw new Error(this.lastFailure);
       }
@@ -454,11 +461,16 @@ export class Trader extends EventEmitter<TraderEvents> {
       }
       await sleep(pollIntervalMs);
     }
-    throw new TimeoutError(`${activity} took more than ${timeoutMs} ms: ${attemptFailure ?? this.lastFailure}`);
+    const cause = attemptFailure ?? this.lastFailure;
+    const isOmitted =
+      this.catchUpFailure === undefined || this.catchUpFailure === cause || this.connectedAtMs < Infinity;
+    const earlierCause = isOmitted ? "" : `; earlier: ${this.catchUpFailure}`;
+    throw new TimeoutError(`${activity} took more than ${timeoutMs} ms: ${cause}${earlierCause}`);
   }
 
   private readonly reportFailure = (cause: Error, validator: number | undefined): void => {
     this.lastFailure = cause.message;
+    if (cause.cause instanceof CatchingUpError) this.catchUpFailure = cause.message;
     queueMicrotask(() => this.emit("validatorFailure", cause, validator));
   };
 

@@ -40,6 +40,8 @@ export interface TwapResult {
 /** A slice makes up for what earlier ones left unfilled, up to this many times the regular size. */
 const maxCatchUpFactor = 3n;
 
+const isClosed = (trader: Trader) => trader.getStatus().state === "closed";
+
 async function executeSlice(
   trader: Trader,
   options: TwapOptions,
@@ -50,6 +52,8 @@ async function executeSlice(
   const limit = price === undefined ? ({ type: "market" } as const) : { price };
   const slippage = maxSlippageBps === undefined ? {} : { maxSlippageBps };
   const order = { clientOrderId, market, side, size, reduceOnly, timeInForce: "ioc", ...limit, ...slippage } as const;
+  // `placeOrder` would throw, and the caller would lose the earlier slices.
+  if (isClosed(trader)) return { clientOrderId, size, filledSize: 0n, state: "not_sent", refusal: undefined };
   const progress = await trader.placeOrder(order).waitUntilFinal(Infinity);
   if (progress.state !== "saved")
     return { clientOrderId, size, filledSize: 0n, state: progress.state, refusal: undefined };
@@ -62,7 +66,7 @@ async function executeSlice(
 
 /**
  * Sends a slice only once the previous one is final, and never sooner than `intervalMs` after it. It stops after a slice
- * that is `unknown` or has a duplicate id, because that slice may have filled.
+ * that is `unknown` or has a duplicate id, because that slice may have filled, and once the trader is closed.
  */
 export async function runTwap(trader: Trader, options: TwapOptions): Promise<TwapResult> {
   const { size, intervalMs, firstClientOrderId, signal } = options;
@@ -86,7 +90,7 @@ export async function runTwap(trader: Trader, options: TwapOptions): Promise<Twa
     );
     slices.push(slice);
     filledSize += slice.filledSize;
-    if (slice.state === "unknown" || slice.refusal === "duplicate_client_order_id") break;
+    if (slice.state === "unknown" || slice.refusal === "duplicate_client_order_id" || isClosed(trader)) break;
   }
   return { filledSize, slices };
 }

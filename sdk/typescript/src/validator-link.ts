@@ -5,7 +5,7 @@ import { decode, encode } from "./codec.js";
 import type { Signer } from "./crypto/keys.js";
 import { verifyEndorsement } from "./endorsement.js";
 import type { TlsCertificate } from "./endorsement.js";
-import { TimeoutError, toError } from "./errors.js";
+import { CatchingUpError, TimeoutError, toError } from "./errors.js";
 import type { LoginSigner } from "./login-signer.js";
 import { oldestWireVersion, protocolVersion, TraderMessage, ValidatorMessage } from "./schema/messages.js";
 import type { MessageOf } from "./schema/messages.js";
@@ -235,7 +235,10 @@ export class ValidatorLink {
     this.transfer = undefined;
     try {
       const message = decode(ValidatorMessage, frame);
-      if (message.kind === "disconnect") throw new Error(`disconnected as ${message.reason}: ${message.detail}`);
+      if (message.kind === "disconnect") {
+        const text = `disconnected as ${message.reason}: ${message.detail}`;
+        throw message.reason === "catching_up" ? new CatchingUpError(text) : new Error(text);
+      }
       if (message.kind === "genesisReply") this.context.verifier.addGenesis(message.genesis);
       if (message.kind === "epochProofs")
         for (const proof of message.proofs) this.context.verifier.addEpochProof(proof);

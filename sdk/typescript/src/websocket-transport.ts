@@ -97,15 +97,18 @@ export function createWebSocketTransport(options: WebSocketOptions = {}): OpenTr
   for (const url of relayUrls)
     if (!/^wss?:\/\/./.test(url)) throw new Error(`the relay URL "${url}" is not ws: or wss:`);
   let relayIndex = 0;
+  // A failure can be the relay's or the validator's, so each address goes through all relays by itself.
+  const relayIndexByAddress = new Map<string, number>();
   return async (transportOptions) => {
     const { address, signal } = transportOptions;
     signal.throwIfAborted();
-    const usedIndex = relayIndex;
+    const usedIndex = relayIndexByAddress.get(address) ?? relayIndex;
     const relayUrl = relayUrls[usedIndex % relayUrls.length]?.replace(/\/+$/, "");
     const url =
       relayUrl === undefined ? `ws://${address}/` : `${relayUrl}/v1/validators/${encodeURIComponent(address)}`;
     return runConnection(new webSocketClass(url, subprotocol), transportOptions, () => {
       relayIndex = Math.max(relayIndex, usedIndex + 1);
+      relayIndexByAddress.set(address, usedIndex + 1);
     });
   };
 }

@@ -26,7 +26,7 @@ function createQueue() {
   const signSubmissions = (submissions) => ({
     slotCount: submissions.reduce((count, { batch }) => count + batch.slotCount, 0),
   });
-  harness.queue = new BundleQueue({ signSubmissions }, new ActionStream(), {
+  harness.queue = new BundleQueue({ signSubmissions, isPredecessorOverdue: () => false }, new ActionStream(), {
     getNextPacketTimeMs: () => harness.nextPacketTimeMs,
     countPendingOrders: () => harness.pendingCount,
     sendBundles: (bundles) => harness.packets.push(bundles.map(({ slotCount }) => slotCount)),

@@ -227,3 +227,27 @@ test("C59: a trader that connects in a halt reads while it is between validators
     }),
   );
 });
+
+test("C92: a resumed trader reads in a halt", async (context) => {
+  const witness = await connectTrader(context, devnet, keys);
+  const { balance } = await witness.readAccount();
+  await runInHalt(witness, async () => {
+    const trader = await connectTrader(context, devnet, keys, { resumeAfter: witness.getStatus().height });
+    assert.equal((await trader.readAccount()).balance, balance);
+  });
+});
+
+test("C95: an account is no older than the markets that were read before it", async (context) => {
+  const trader = await connectTrader(context, devnet, keys);
+  for (let comparedCount = 0; comparedCount < 3;) {
+    const { height } = await waitUntil("the markets are newer than the account", async () => {
+      const [account, markets] = [await trader.readAccountSummary(), await trader.readMarkets()];
+      return markets.height > account.height && markets;
+    });
+    const accountHeight = (await trader.readAccountSummary()).height;
+    // A loaded machine can stall the chain, and a read in a stall may be older.
+    if (trader.getStatus().state !== "live") continue;
+    assert.ok(accountHeight >= height);
+    ++comparedCount;
+  }
+});

@@ -101,6 +101,31 @@ test("C2: a new trader's first read passes a validator that is cut off", async (
   }
 });
 
+test("C101: a new trader's first read passes over a third of stake that hears of blocks late", async (context) => {
+  const chain = await Devnet.start("--stakes", "2,1,1,1", "--traders", 1, "--observers", 0, "--proof-profile", "none");
+  context.after(() => chain.stop());
+  const signer = await readKeys(chain, 0);
+  const lateAddress = (await chain.readNodes()).validators[0].client_address;
+  const frozen = {};
+  const recordMessages = interceptMessages((message) => {
+    if (message.kind === "status" ? message.certificate : message.result?.kind === "success")
+      frozen[message.kind] ??= message;
+    return message;
+  });
+  const first = await connectTrader(context, chain, signer, { openTransport: recordMessages });
+  await first.readAccount();
+  const { height } = await saveOrder(first);
+  const openTransport = interceptMessages((message, address) => {
+    if (address !== lateAddress) return message;
+    if (message.kind === "status") return { ...frozen.status, state: "stalled", ageMs: 60_000n };
+    if (message.kind === "updatesReply") return { ...message, blocks: [] };
+    if (message.kind === "provenHeartbeats") return undefined;
+    return message.kind === "accountReply" ? { ...message, result: frozen.accountReply.result } : message;
+  });
+  const second = await connectTrader(context, chain, signer, { openTransport, preferredValidator: 0 });
+  assert.ok((await second.readAccount()).height >= height);
+});
+
 test("C6: a trader whose validators are all stalled below its height says stalled", async (context) => {
   let oldStatus;
   let isHalted = false;

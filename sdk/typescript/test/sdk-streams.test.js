@@ -51,7 +51,7 @@ async function submitReversed(network, submitFirst, submitSecond) {
   while (network.delayedSends.length === 0) await sleep(1);
   network.isDelaying = false;
   const second = submitSecond();
-  await second.waitForSequencing(timeoutMs);
+  await second.waitForPreconfirmation(timeoutMs);
   for (const send of network.delayedSends.splice(0)) send();
   return Promise.all([first, second].map((handle) => handle.waitUntilFinal(timeoutMs)));
 }

@@ -113,6 +113,22 @@ test("a trader sends and reads frames of several messages, directly and through 
   }
 });
 
+test("C94: each address is tried through every relay, whatever fails in between", async () => {
+  const urls = [];
+  class FailingSocket extends EventTarget {
+    constructor(url) {
+      super();
+      urls.push(url);
+      queueMicrotask(() => this.dispatchEvent(new Event("error")));
+    }
+    close() {}
+  }
+  const openTransport = createWebSocketTransport({ relayUrls: ["ws://a", "ws://b"], webSocketClass: FailingSocket });
+  for (const address of ["first:1", "second:1", "first:1", "second:1"])
+    await assert.rejects(openTransport({ address, signal: new AbortController().signal, onClose() {} }));
+  assert.equal(new Set(urls).size, 4);
+});
+
 test("a relay sees no account, key or order id", async (context) => {
   const messages = [];
   const relayUrl = await startDishonestRelay(context, (bytes) => (messages.push(bytes), bytes));

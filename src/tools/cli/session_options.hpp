@@ -35,7 +35,7 @@ template <class T>
   const auto bytes = storage::get_posix_file_system().read_file(path);
   if (!bytes) return make_error("{}", bytes.error().message);
   if (!to_text(*bytes).starts_with(magic)) return make_error("{} is another kind or version of file", path.string());
-  auto value = decode_trusted<T>(ByteView(*bytes).subspan(magic.size()));
+  auto value = decode<T>(ByteView(*bytes).subspan(magic.size()));
   if (!value) return make_error("{}: {}", path.string(), value.error().message);
   return value;
 }

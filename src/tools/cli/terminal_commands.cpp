@@ -36,7 +36,9 @@ void set_report(Command& command, std::string_view example, std::function<Result
                  status.age / 1ms);
     }
     std::cout << (is_json ? boost::json::serialize(*report) + "\n" : terminal::format_report(*report));
-    return {};
+    if (std::cout.flush()) return {};
+    // It names the id with which a repeated order executes at most once.
+    return make_error("cannot write to standard output. The result is {}", boost::json::serialize(*report));
   };
 }
 

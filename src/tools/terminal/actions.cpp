@@ -45,7 +45,16 @@ Result<Report> describe_unmatched_cancel(Session& session, const CancelOrder& ca
   }
   const auto has_id = [id](const auto& run) { return run.first <= id && id <= run.second; };
   const auto is_order = [id](const OpenOrderView& open) { return open.order.client_order_id == id; };
-  if (std::ranges::any_of(snapshot->used_id_runs, has_id) || std::ranges::any_of(snapshot->view.open_orders, is_order))
+  const auto open = std::ranges::find_if(snapshot->view.open_orders, is_order);
+  if (open != snapshot->view.open_orders.end() && open->order.market != cancel.market) {
+    const auto get_market_name = [&](MarketId market) {
+      return session.get_markets().get_market(market).parameters.name;
+    };
+    return make_error("refused at height {}: unknown_order. Order {} is open in {}, not in {}",
+                      progress.outcome->height, id, get_market_name(open->order.market),
+                      get_market_name(cancel.market));
+  }
+  if (std::ranges::any_of(snapshot->used_id_runs, has_id) || open != snapshot->view.open_orders.end())
     return tl::unexpected(session.describe_refusal(cancel, *progress.outcome));
   // The runs leave out attached orders, and used ids in old gaps, but never the highest of a bit length.
   const auto is_later = [id](const auto& run) {

@@ -35,6 +35,15 @@ size_t count_bundled_actions(std::span<const QueuedAction> actions, const Bundli
   return max_count;
 }
 
+bool is_encodable(const protocol::AccountOperation& operation) {
+  thread_local Bytes encoding;
+  encoding.clear();
+  Encoder(encoding).write(operation);
+  Decoder decoder(encoding);
+  decoder.read<protocol::AccountOperation>();
+  return decoder.is_valid();
+}
+
 bool fits_one_bundle(std::span<const QueuedAction> actions) {
   size_t slot_count = 0;
   for (const QueuedAction& action : actions)

@@ -22,5 +22,7 @@ bool fits_one_bundle(std::span<const QueuedAction> actions);
 // keeps no such cancel behind other actions either. It stays if it is last or an earlier action names its order, and
 // nothing moves if an action requires its predecessor.
 void move_cancels_first(std::span<QueuedAction> actions);
+// False if an enum of `operation` is out of range, which would make its whole bundle malformed.
+bool is_encodable(const protocol::AccountOperation& operation);
 
 }  // namespace tuvalo::client

@@ -10,10 +10,11 @@
 
 namespace tuvalo::client {
 
-// `not_ready`: the state is still ClientState::connecting.
+// `not_ready`: the state is still ClientState::connecting. `invalid_operation`: an enum's value is out of range.
+// `predecessor_not_sent`: only from Trader, whose submissions fail asynchronously.
 TUVALO_NAMED_ENUM(SubmitError, not_ready, unknown_account, invalid_expiry, wrong_signer, duplicate_order,
                   too_many_pending_orders, stream_position_out_of_order, unsupported_protocol_version,
-                  invalid_bundle_size)
+                  invalid_bundle_size, invalid_operation, predecessor_not_sent)
 using SubmitResult = Result<protocol::OrderId, SubmitError>;
 using BatchResult = Result<std::vector<protocol::OrderId>, SubmitError>;
 
@@ -85,10 +86,10 @@ class Client {
   virtual void synchronize(std::function<void()> on_synchronized) = 0;
 
   // One validator proves the account's newest heartbeat, which is of its latest update or later, and values it at marks
-  // of the last 0.9 s. The height is no lower than the latest update that the client knows, an earlier read of the
-  // account, or any AccountOptions::resume_after. Outside a stall it is also no lower than the client's at
-  // add_account() and at the end of synchronize(), for which a read may wait 1 s. A read fails after 5 s unless a reply
-  // is arriving.
+  // of the last 0.9 s. The height is no lower than the latest update that the client knows, or an earlier read of the
+  // account. Outside a stall it is also no lower than any AccountOptions::resume_after, an earlier read of the markets,
+  // and the client's at add_account() and at the end of synchronize(), for which a read may wait 1 s. A read fails
+  // after 5 s unless a reply is arriving.
   virtual void read_account(const protocol::AccountId& account, protocol::AccountDetail detail,
                             std::function<void(Result<protocol::AccountSnapshot>)> on_read) = 0;
   void read_account(const protocol::AccountId& account,

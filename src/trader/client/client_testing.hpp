@@ -27,6 +27,7 @@ struct TestClient final : Listener {
   std::vector<protocol::MarketsSnapshot> pushed_markets;
   std::vector<std::string> errors;
   PreconfirmedPtr last_preconfirmed, last_sequenced;
+  size_t update_count_at_unknown = 0;
 
   // Connects to validator 0, knowing only the chain id and that address.
   explicit TestClient(ScriptedChain& test_chain, uint64_t seed = 1, WorkerPool* signing_pool = nullptr,
@@ -79,7 +80,10 @@ struct TestClient final : Listener {
   void on_refused(const OrderRef& /*order*/, protocol::AdmissionRefusal reason) override { refusals.push_back(reason); }
   void on_saved(const OrderRef& order, const Saved& /*saved*/) override { saved.push_back(order.id); }
   void on_dropped(const OrderRef& order) override { dropped.push_back(order.id); }
-  void on_unknown(const OrderRef& /*order*/, UnknownCause cause) override { unknown_causes.push_back(cause); }
+  void on_unknown(const OrderRef& /*order*/, UnknownCause cause) override {
+    unknown_causes.push_back(cause);
+    update_count_at_unknown = update_heights.size();
+  }
   void on_update(const protocol::ResultHeader& /*header*/, const protocol::AccountUpdate& update) override {
     update_heights.push_back(update.height);
   }

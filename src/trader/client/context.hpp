@@ -21,6 +21,7 @@ struct Account {
   std::optional<bool> is_authorized;   // The last answer of the client's validator.
   ActionStream actions;
   StreamCoverage coverage;
+  protocol::Height position_height;  // The head when the last position was taken. That action executes above it.
   std::vector<QueuedAction> queued_actions;  // From Client::enqueue(), and in no bundle yet.
   // The latest refusals for any kind of load, and for the account's own quota.
   Instant load_refusal_time = Instant::min();

@@ -63,6 +63,22 @@ TEST_F(LaggingValidatorTest, SynchronizingOnALiveChainOpensNoOtherConnection) {
   EXPECT_EQ(other_frame_count, 0);
 }
 
+TEST(Synchronization, FrequentCallsDoNotStarveEachOther) {
+  ScriptedChain chain(4);
+  TestClient trader(chain);
+  trader.add_account({make_test_key(0)});
+  size_t finished_count = 0;
+  for (int count = 0; count < 400; ++count) {
+    trader.client->synchronize([&, height = chain.get_height()] {
+      EXPECT_GE(trader.client->get_status().height, height);
+      ++finished_count;
+    });
+    chain.loop.run_for(5ms);
+  }
+  EXPECT_GT(finished_count, 300);
+  EXPECT_TRUE(chain.loop.run_until([&] { return finished_count == 400; }));
+}
+
 TEST_F(LaggingValidatorTest, SynchronizingInAHaltEndsStalledAtTheHighestResult) {
   cut_off_first_validator();
   chain.is_halted = true;

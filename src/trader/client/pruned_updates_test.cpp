@@ -50,6 +50,31 @@ TEST_F(PrunedUpdatesTest, AClientMissesOnlyTheUpdatesThatValidatorsHavePruned) {
   EXPECT_EQ(resumed.update_heights, std::vector(heights.begin() + 70, heights.end()));
 }
 
+TEST_F(PrunedUpdatesTest, AnOrderOfTheMissedUpdatesEndsBeforeALaterUpdateIsDelivered) {
+  prune_updates({70, 70, 70, 70});
+  TestClient resumed(chain, 2);
+  resumed.add_account(
+      {.key = make_test_key(0), .resume_after = heights[0], .awaited_actions = {{protocol::OrderId{1}, heights[30]}}});
+  chain.loop.run_for(20s);
+  EXPECT_THAT(resumed.unknown_causes, testing::ElementsAre(UnknownCause::history_unavailable));
+  EXPECT_EQ(resumed.update_count_at_unknown, 0);
+  EXPECT_EQ(resumed.update_heights.size(), heights.size() - 70);
+}
+
+TEST_F(PrunedUpdatesTest, AKeyThatIsRefusedForAWhileMissesNoUpdate) {
+  intercept_messages<protocol::UpdatesReply>(chain, 4, [&](protocol::UpdatesReply& reply) {
+    reply = {account, protocol::ReadFailure::not_authorized};
+    return true;
+  });
+  TestClient resumed(chain, 2);
+  resumed.add_account({.key = make_test_key(0), .resume_after = heights[0]});
+  chain.loop.run_for(20s);
+  chain.loop.filter_server_frame = nullptr;
+  chain.loop.run_for(5s);
+  EXPECT_THAT(resumed.missed_heights, testing::IsEmpty());
+  EXPECT_EQ(resumed.update_heights, std::vector(heights.begin() + 1, heights.end()));
+}
+
 // The parameter is the validator that holds the most.
 class UnequalRetentionTest : public PrunedUpdatesTest, public testing::WithParamInterface<size_t> {};
 

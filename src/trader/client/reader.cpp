@@ -35,6 +35,7 @@ void Reader::read_markets(Handler<protocol::MarketsSnapshot> on_read) { add_read
 
 void Reader::add_read(Read read) {
   read.known_height = std::max(context_.get_known_height(), last_read_height_);
+  read.markets_height = markets_height_;
   read.start_time = context_.get_now();
   read.deadline = read.start_time + read_timeout;
   reads_.emplace(++last_request_id_, std::move(read));
@@ -65,7 +66,7 @@ bool Reader::accepts_earlier_state(const Read& read, Height height) const {
   // The client must know of the account's latest update.
   const Account& account = get_account(read);
   return account.is_authorized == true && !account.stream->has_gap() && height >= account.update_height &&
-         context_.subscribed_height >= context_.head.get_height();
+         context_.subscribed_height >= context_.get_known_height();
 }
 
 void Reader::poll(Duration reply_timeout) {
@@ -132,7 +133,7 @@ std::vector<Link*> Reader::choose_links(const Read& read, Duration reply_timeout
 void Reader::start_round(uint64_t request_id, Read& read, Duration reply_timeout) {
   if (read.round_number == 0 && read.account) {
     const Account& account = get_account(read);
-    read.min_proof_height = std::max({account.update_height, account.read_height, context_.resumed_height});
+    read.min_proof_height = std::max(account.update_height, account.read_height);
     read.head_time_ms = context_.head.get_time_ms();
   }
   const std::vector<Link*> links = choose_links(read, reply_timeout);
@@ -213,10 +214,19 @@ bool Reader::accept_heartbeat(Read& read, const protocol::ResultHeader& header) 
   // The validator is behind.
   if (protocol::is_heartbeat_superseded(header.time_ms, read.head_time_ms))
     return accepts_earlier_state(read, header.height);
-  // An earlier heartbeat could hide an update that is never delivered, or that preceded Client::synchronize().
-  if (header.height >= std::max(get_account(read).stream->get_first_height(), context_.synchronized_height) ||
-      read.may_precede_start || has_waited_in_stall(read, earlier_state_delay))
-    return true;
+  // An earlier heartbeat could hide an update that is never delivered, or that preceded Client::synchronize(). Its
+  // marks could also precede those of an earlier read.
+  const Account& account = get_account(read);
+  const Height min_height =
+      read.may_precede_start
+          ? Height(0)
+          : std::max({account.stream->get_first_height(), context_.synchronized_height, read.markets_height});
+  if (header.height >= std::max(min_height, context_.resumed_height)) return true;
+  // In a halt no heartbeat reaches `resumed_height`. A primary that has reached it has named the latest update.
+  const bool covers_resumption =
+      header.height >= context_.resumed_height ||
+      (context_.subscribed_height >= context_.resumed_height && header.height >= account.update_height);
+  if (covers_resumption && has_waited_in_stall(read, earlier_state_delay)) return true;
   if (read.heartbeat_due_time) return false;
   const uint64_t due_time_ms = header.time_ms + protocol::heartbeat_period_ms;
   const uint64_t wait_ms = due_time_ms - std::min(due_time_ms, context_.head.get_time_ms());
@@ -261,8 +271,9 @@ Result<> Reader::on_reply(Link& link, const protocol::MarketsReply& reply) {
     return {};
   protocol::MarketsSnapshot snapshot = TUVALO_TRY(context_.get_verifier().verify_markets(*reply.markets));
   if (has_waited_in_stall(*read, relay_delay)) relay_.exchange_certificates(link, snapshot.height, context_.get_now());
-  if (snapshot.height >= read->known_height || accepts_earlier_state(*read, snapshot.height))
-    finish_read(link, reply.request_id, std::move(snapshot));
+  if (snapshot.height < read->known_height && !accepts_earlier_state(*read, snapshot.height)) return {};
+  markets_height_ = std::max(markets_height_, snapshot.height);
+  finish_read(link, reply.request_id, std::move(snapshot));
   return {};
 }
 

@@ -41,8 +41,9 @@ class Reader {
     std::optional<protocol::AccountId> account;
     std::variant<Handler<protocol::AccountSnapshot>, Handler<protocol::MarketsSnapshot>> on_read;
     protocol::AccountDetail detail = protocol::AccountDetail::summary;
-    bool may_precede_start = false;  // See Client::read_last_heartbeat().
-    protocol::Height known_height;   // The chain had reached it when the read began.
+    bool may_precede_start = false;     // See Client::read_last_heartbeat().
+    protocol::Height known_height;      // The chain had reached it when the read began.
+    protocol::Height markets_height{};  // Of the last read of the markets that preceded it.
     // What the first round found: a heartbeat must be at or above the height, and the newest as of the block time.
     protocol::Height min_proof_height;
     uint64_t head_time_ms = 0;
@@ -88,6 +89,7 @@ class Reader {
   std::map<uint64_t, Read> reads_;
   uint64_t last_request_id_ = 0;
   protocol::Height last_read_height_;
+  protocol::Height markets_height_;                  // Of the last read of the markets.
   std::optional<protocol::ValidatorIndex> primary_;  // The latest.
   Duration round_trip_{};                            // To the latest primary.
   Instant next_poll_time_;

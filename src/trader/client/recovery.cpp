@@ -236,7 +236,9 @@ void Recovery::on_updates_reply(Link& link, AccountIndex account, const protocol
   fetch.asked.reset();
   fetch.deadline.reset();
   fetch.next_request_time = now + retry_delay;
-  if (reply.failure == protocol::ReadFailure::over_quota) {
+  // Neither failure says whether the validator holds the updates, and a revoked key can be authorized again.
+  if (reply.failure == protocol::ReadFailure::over_quota || reply.failure == protocol::ReadFailure::not_authorized) {
+    if (context_.accounts[account].is_authorized == false) fetch.start_time = now;
     if (now - fetch.start_time < max_busy_duration) fetch.busy_time = now;
     if (fetch.search) {
       fetch.search->deadline = std::max(fetch.search->deadline, fetch.busy_time + retention_search_timeout);

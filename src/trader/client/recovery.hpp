@@ -61,7 +61,7 @@ class Recovery {
     std::optional<protocol::ValidatorIndex> asked;
     std::set<protocol::ValidatorIndex> lacking;
     std::optional<RetentionSearch> search;
-    Instant busy_time;  // Of the last `over_quota` reply within max_busy_duration of `start_time`.
+    Instant busy_time;  // Of the last `over_quota` or `not_authorized` reply within max_busy_duration of `start_time`.
   };
   struct DropRound {
     DropTally tally;

@@ -102,6 +102,8 @@ class Session final : public Client,
   std::optional<SubmitError> check_capacity(size_t order_count) const;
   BundlingRules get_bundling_rules(const Account& account) const;
   protocol::Expiry estimate_send_expiry(uint64_t expiry_blocks) const;
+  void assign_position(Account& account, protocol::AccountAction& action, protocol::Expiry& expiry,
+                       bool requires_predecessor);
   // Takes the stream positions. The result has no signature.
   crypto::SignedBundle encode_actions(AccountIndex account, std::span<const QueuedAction> actions, bool is_atomic);
   // Sets the salt and the signer.
@@ -166,6 +168,7 @@ class Session final : public Client,
   void report_outcomes(AccountIndex account, const protocol::ResultHeader& header,
                        const protocol::AccountUpdate& update);
   void deliver_kept_updates(AccountIndex account);
+  void report_missed_orders(AccountIndex account);
   void review_orders();
   // With `is_skipped_only`, those that a later outcome of their stream has passed.
   void drop_orders(Bundle& bundle, bool is_skipped_only);

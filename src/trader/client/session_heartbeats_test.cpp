@@ -438,6 +438,24 @@ TEST_F(HeartbeatTest, AFirstReadWaitsForAHeartbeatFromAfterTheStart) {
   EXPECT_EQ(other_frame_count, 0);
 }
 
+TEST_F(HeartbeatTest, AReadIsNoOlderThanAnEarlierReadOfTheMarkets) {
+  for (int count = 0; count < 6; ++count) {
+    chain.loop.run_for(230ms);
+    const Height height = read_markets(trader).value().height;
+    EXPECT_GE(read_account(trader).value().height, height);
+  }
+}
+
+TEST_F(HeartbeatTest, AResumedClientReadsInAHalt) {
+  chain.is_halted = true;
+  const Height height = make_update();
+  chain.make_block();
+  chain.loop.run_for(3s);
+  TestClient resumed(chain, 2);
+  ASSERT_TRUE(resumed.client->add_account({.key = make_test_key(0), .resume_after = chain.get_height()}));
+  EXPECT_EQ(read_account(resumed).value().height, height);
+}
+
 // C70.
 TEST_F(HeartbeatTest, AReadOfTheLastHeartbeatDoesNotWaitForTheNext) {
   size_t earlier_count = 0;

@@ -384,9 +384,27 @@ void Session::on_gap_unavailable(AccountIndex account) {
   state.stream->skip_gap(context_.head.get_height());
   state.update_height = std::max(state.update_height, state.stream->get_delivered_height());
   context_.get_listener().on_updates_missed(state.id, state.stream->get_delivered_height());
+  report_missed_orders(account);
   deliver_kept_updates(account);
   is_review_due_ = true;
   request_poll();
+}
+
+// A program that stored a later update's height first, and then restarted, would have these orders taken for dropped.
+void Session::report_missed_orders(AccountIndex account) {
+  const UpdateStream& stream = *context_.accounts[account].stream;
+  const std::set<protocol::OrderId> kept_ids = stream.list_kept_order_ids();
+  for (BundleNumber number = orders_.get_begin(), end = orders_.get_end(); number < end; ++number) {
+    Bundle* bundle = orders_.find_bundle(number);
+    if (bundle == nullptr || bundle->account != account || !bundle->has_left ||
+        bundle->expiry_height > context_.head.get_height() || !stream.may_have_missed(bundle->expiry_height))
+      continue;
+    visit_unresolved_orders(*bundle, [&](size_t index, const OrderRef& order) {
+      if (kept_ids.contains(order.id)) return;
+      resolve_order(*bundle, index);
+      context_.get_listener().on_unknown(order, UnknownCause::history_unavailable);
+    });
+  }
 }
 
 // Ends the orders whose fate is proven, asks for proof of other expired ones, and renews envelopes whose key runs out.
@@ -433,7 +451,7 @@ void Session::review_orders() {
       }
     } else if (unreadable != unreadable_accounts.end() && bundle->expiry_height <= unreadable->second) {
       report_unknown(*bundle, UnknownCause::not_authorized);
-    } else if (!stream.has_proven_gap() && needs_drop_statements(account)) {
+    } else if ((!stream.has_proven_gap() || account.is_authorized == false) && needs_drop_statements(account)) {
       recovery_.prove_drops(bundle->account);
     }
   }

@@ -68,6 +68,7 @@ std::optional<protocol::StreamPosition> Session::take_stream_position(const Acco
   const std::optional<AccountIndex> index = context_.find_account_index(account);
   if (!index) return std::nullopt;
   bundle_account_actions(*index);
+  context_.accounts[*index].position_height = context_.head.get_height();
   return context_.accounts[*index].actions.take_position(requires_predecessor);
 }
 
@@ -76,8 +77,18 @@ bool Session::assign_stream_position(protocol::AccountAction& action, protocol::
   const std::optional<AccountIndex> index = context_.find_account_index(action.account);
   if (!index) return false;
   bundle_account_actions(*index);
-  context_.accounts[*index].actions.assign_position(action, expiry, requires_predecessor);
+  assign_position(context_.accounts[*index], action, expiry, requires_predecessor);
   return true;
+}
+
+void Session::assign_position(Account& account, protocol::AccountAction& action, protocol::Expiry& expiry,
+                              bool requires_predecessor) {
+  account.actions.assign_position(action, expiry, requires_predecessor);
+  const protocol::Height predecessor_height = std::exchange(account.position_height, context_.head.get_height());
+  // In a later block the chain may have forgotten the stream, and would refuse the action although its predecessor took
+  // effect.
+  if (action.stream.requires_predecessor && action.stream.awaited_count > 0)
+    expiry.height = std::min(expiry.height, predecessor_height + 1 + protocol::max_expiry_blocks);
 }
 
 std::optional<SubmitError> Session::check_capacity(size_t order_count) const {
@@ -101,6 +112,7 @@ Result<AccountIndex, SubmitError> Session::check_submission(const AccountId& acc
 Result<void, SubmitError> Session::enqueue(const AccountId& account, const protocol::AccountOperation& operation,
                                            const SubmitOptions& options) {
   const AccountIndex index = TUVALO_TRY(check_submission(account, options.expiry_blocks, 1));
+  if (!is_encodable(operation)) return tl::unexpected(SubmitError::invalid_operation);
   std::vector<QueuedAction>& queue = context_.accounts[index].queued_actions;
   if (queue.empty()) queued_accounts_.push_back(index);
   queue.push_back({operation, options});
@@ -114,6 +126,7 @@ BatchResult Session::submit_batch(const AccountId& account, std::span<const prot
                                   const BatchOptions& options) {
   if (!crypto::is_valid_slot_count(operations.size())) return tl::unexpected(SubmitError::invalid_bundle_size);
   const AccountIndex index = TUVALO_TRY(check_submission(account, options.expiry_blocks, operations.size()));
+  if (!std::ranges::all_of(operations, is_encodable)) return tl::unexpected(SubmitError::invalid_operation);
   std::vector<QueuedAction> actions;
   actions.reserve(operations.size());
   for (const protocol::AccountOperation& operation : operations) {
@@ -159,6 +172,8 @@ Result<UnsignedBundle, SubmitError> Session::prepare_bundle(const AccountId& acc
   const AccountIndex index = TUVALO_TRY(check_submission(account, actions.front().options.expiry_blocks, std::nullopt));
   bundle_account_actions(index);
   if (!is_atomic) actions = actions.first(count_bundled_actions(actions, get_bundling_rules(context_.accounts[index])));
+  if (!std::ranges::all_of(actions, is_encodable, &QueuedAction::operation))
+    return tl::unexpected(SubmitError::invalid_operation);
   const Bundle bundle = make_unsigned_bundle(index, encode_actions(index, actions, is_atomic));
   UnsignedBundle prepared{std::move(bundle.contents->bundle), std::vector<protocol::OrderId>(actions.size())};
   std::ranges::transform(bundle.orders, prepared.ids.begin(), &Order::id);
@@ -180,7 +195,7 @@ crypto::SignedBundle Session::encode_actions(AccountIndex account, std::span<con
   positioned.reserve(actions.size());
   for (const auto& [operation, options] : actions) {
     protocol::AccountAction body{owner.id, operation};
-    owner.actions.assign_position(body, expiry, options.requires_predecessor);
+    assign_position(owner, body, expiry, options.requires_predecessor);
     positioned.push_back({{}, body});
   }
   positioned.front().expiry = expiry;

@@ -9,7 +9,12 @@ constexpr Duration reply_timeout = 3s;
 constexpr Duration min_stall_duration = 700ms;
 
 void Synchronizer::start(std::function<void()> on_synchronized) {
-  handlers_.push_back(std::move(on_synchronized));
+  next_handlers_.push_back(std::move(on_synchronized));
+  if (!is_busy()) start_next_search();
+}
+
+void Synchronizer::start_next_search() {
+  handlers_ = std::exchange(next_handlers_, {});
   start_time_ = context_.get_now();
   clear_observations();
 }
@@ -94,7 +99,9 @@ std::optional<Synchronizer::Target> Synchronizer::find_target() const {
 
 void Synchronizer::finish() {
   links_.clear();
-  for (const auto& handler : std::exchange(handlers_, {})) handler();
+  const std::vector<std::function<void()>> finished = std::exchange(handlers_, {});
+  start_next_search();
+  for (const auto& handler : finished) handler();
 }
 
 }  // namespace tuvalo::client

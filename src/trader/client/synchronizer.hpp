@@ -16,7 +16,7 @@ class Synchronizer final : private LinkListener {
 
   explicit Synchronizer(Context& context) : context_(context) {}
 
-  // A search that is under way starts again, and then serves both callers.
+  // A search that is under way may have missed newer blocks, so the next one serves all calls that come during it.
   void start(std::function<void()> on_synchronized);
   bool is_busy() const { return !handlers_.empty(); }
   // `primary` is null between connections.
@@ -43,10 +43,12 @@ class Synchronizer final : private LinkListener {
 
   Result<> on_message(Link& link, protocol::ValidatorMessage& message) override;
   void on_close(Link& link, const Error& error) override;
+  void start_next_search();
   bool is_unreachable(protocol::ValidatorIndex validator) const;
 
   Context& context_;
   std::vector<std::function<void()>> handlers_;
+  std::vector<std::function<void()>> next_handlers_;
   Instant start_time_;
   Instant poll_time_;
   std::map<protocol::ValidatorIndex, Observation> observations_;

@@ -165,7 +165,10 @@ class ThreadedTrader final : public Trader, public Listener {
     std::vector<OrderHandle> handles(states.begin(), states.end());
     loop_.post([this, states = std::move(states), operations = std::move(operations), options = options]() mutable {
       options.first_tag = last_tag_ + 1;
-      const BatchResult ids = client_->submit_batch(account_id_, operations, options);
+      // The caller may not have seen that error yet, and the chain would test the action before the unsent one.
+      const BatchResult ids = options.requires_predecessor && is_last_unsent_
+                                  ? tl::unexpected(SubmitError::predecessor_not_sent)
+                                  : client_->submit_batch(account_id_, operations, options);
       for (const HandleState& state : states) track_order(state, ids);
     });
     return handles;
@@ -223,6 +226,7 @@ class ThreadedTrader final : public Trader, public Listener {
   // Takes the next tag.
   void track_order(const HandleState& state, const auto& submitted) {
     ++last_tag_;
+    is_last_unsent_ = !submitted;
     if (submitted) {
       orders_.emplace(last_tag_, state);
       return;
@@ -323,6 +327,7 @@ class ThreadedTrader final : public Trader, public Listener {
   std::shared_ptr<Client> client_;
   boost::unordered_flat_map<uint64_t, HandleState> orders_;  // By tag.
   uint64_t last_tag_ = 0;
+  bool is_last_unsent_ = false;  // The action with `last_tag_`.
 };
 
 }  // namespace

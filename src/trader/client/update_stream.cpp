@@ -29,6 +29,14 @@ std::optional<HeaderAndUpdate> UpdateStream::take_next() {
   return std::move(kept_.extract(kept_.begin()).mapped());
 }
 
+std::set<protocol::OrderId> UpdateStream::list_kept_order_ids() const {
+  std::set<protocol::OrderId> ids;
+  for (const auto& [height, kept] : kept_) {
+    for (const protocol::OrderOutcome& outcome : kept.update.outcomes) ids.insert(outcome.order_id);
+  }
+  return ids;
+}
+
 protocol::Height UpdateStream::get_gap_end(protocol::Height max_height) const {
   if (!kept_.empty()) return kept_.begin()->second.update.previous_height;
   return std::min(std::max(proven_height_, suspected_height_), max_height);

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "protocol/account_update.hpp"
 #include "protocol/result.hpp"
@@ -29,6 +30,8 @@ class UpdateStream {
   bool accept(const protocol::ResultHeader& header, const protocol::AccountUpdate& update);
   // A kept update whose gap has closed. The caller must deliver it.
   std::optional<HeaderAndUpdate> take_next();
+  // The orders with an outcome in a kept update.
+  std::set<protocol::OrderId> list_kept_order_ids() const;
   // It is proven that no undelivered update lies at or below `height`.
   void advance(protocol::Height height) { delivered_height_ = std::max(delivered_height_, height); }
 

@@ -9,6 +9,9 @@ import type { TlsCertificate } from "../endorsement.js";
 import { toError } from "../errors.js";
 import { FrameReader, parseAddress } from "../transport.js";
 import type { OpenTransport, TransportOptions } from "../transport.js";
+import { createCachedLookup } from "./name-cache.js";
+
+const lookup = createCachedLookup();
 
 function receiveFrames(socket: TLSSocket, options: TransportOptions): void {
   const reader = new FrameReader(options);
@@ -35,7 +38,7 @@ export const openTlsTransport: OpenTransport = async (options) => {
   const { address, checkCertificate, signal, onClose } = options;
   signal.throwIfAborted();
   // The certificate is self-signed, so checkCertificate replaces the usual chain and name checks.
-  const socket = connect({ ...parseAddress(address), minVersion: "TLSv1.3", rejectUnauthorized: false });
+  const socket = connect({ ...parseAddress(address), lookup, minVersion: "TLSv1.3", rejectUnauthorized: false });
   signal.addEventListener("abort", () => socket.destroy());
   socket.setNoDelay().on("error", onClose);
   socket.on("close", () => onClose(new Error("the connection closed")));
