@@ -37,7 +37,7 @@ TEST_P(EarlyPromiseTest, WaitsForTheEarlierCutoffAndCausesNoMove) {
   constexpr size_t order_count = 300;
   chain.validators[1].ingress->set_reservation(std::nullopt);
   for (size_t index = 0; index < order_count; ++index) {
-    trader.submit(account);
+    ASSERT_TRUE(trader.client->submit(account, protocol::CancelOrder{index}));
     chain.loop.run_for(1ms);
   }
   chain.loop.run_for(10ms);
@@ -46,6 +46,18 @@ TEST_P(EarlyPromiseTest, WaitsForTheEarlierCutoffAndCausesNoMove) {
   open_round(6);
   EXPECT_EQ(trader.sequenced.size(), order_count);
   EXPECT_THAT(trader.errors, testing::IsEmpty());
+}
+
+TEST_P(EarlyPromiseTest, WaitsForTheOutcomeOfAnAwaitedOrderOfAnotherRound) {
+  trader.measure_preconfirmation(account);
+  chain.loop.run_for(300ms);
+  for (const size_t leader : {1, 2}) chain.validators[leader].ingress->set_reservation(std::nullopt);
+  trader.measure_preconfirmation(account);
+  open_round(6);
+  EXPECT_THAT(trader.sequenced, testing::ElementsAre(trader.submitted.at(1)));
+  chain.is_halted = false;
+  ASSERT_TRUE(trader.wait_until_resolved());
+  EXPECT_EQ(trader.sequenced.size(), 2);
 }
 
 TEST_P(EarlyPromiseTest, IsReplacedByASlowerPromiseOfTheOpenRound) {
