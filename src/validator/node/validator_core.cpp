@@ -135,7 +135,7 @@ void ValidatorCore::update_status() {
   status.is_age_estimated = age.is_estimated;
   const bool is_replaying = ledger.certified_height < highest_ledger_status_.certified_height;
   if (!is_replaying) highest_ledger_status_ = ledger;
-  const api::BlockAge tip_age = is_replaying ? compute_certified_block_age(highest_ledger_status_) : age;
+  const api::BlockAge tip_age = is_replaying ? compute_certified_block_age(highest_ledger_status_, now) : age;
   status.stored_tip = {highest_ledger_status_.certified_height, static_cast<uint64_t>(tip_age.duration / 1ms),
                        tip_age.is_estimated};
   status.is_quorum_reachable = connectivity == health::Connectivity::quorum;
