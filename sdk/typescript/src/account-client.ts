@@ -240,10 +240,14 @@ export class AccountClient implements SessionHandler {
   }
 
   private handlePreconfirmation(evidence: Preconfirmation, sender: number): void {
+    const { epoch, round } = evidence.promise;
+    const { verifier } = this.context;
+    if (epoch === verifier.latestEpoch && verifier.getCommittee().getLeader(round).index === sender)
+      this.tracker.extendCoverage(evidence);
     const awaited = evidence.orders.flatMap((fingerprint) => this.tracker.findAwaitingBundle(fingerprint) ?? []);
-    // Another promise of a sequenced bundle adds nothing, and is not worth a signature check.
+    // Another promise of a sequenced bundle is no news, and is not worth a signature check.
     if (awaited[0] === undefined) return;
-    const answer = { leader: this.context.verifier.verifyPreconfirmation(evidence), evidence };
+    const answer = { leader: verifier.verifyPreconfirmation(evidence), evidence };
     const sendTimeMs = this.tracker.getSendTimeMs(awaited[0]);
     if (this.sender.isDirect && sendTimeMs !== undefined)
       this.session.answers.addLatencySample(sendTimeMs, this.session.activeTimeMs);

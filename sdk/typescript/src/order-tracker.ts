@@ -8,10 +8,11 @@ import { maxExpiryBlocks } from "./chain-head.js";
 import { HeldPromises } from "./held-promises.js";
 import { OrderIndex } from "./order-index.js";
 import type { FinalProgress, LeaderAnswer } from "./order.js";
-import type { AdmissionRefusal, OpenRound, OrderFingerprint } from "./schema/messages.js";
+import type { AdmissionRefusal, OpenRound, OrderFingerprint, Preconfirmation } from "./schema/messages.js";
 import type { AccountUpdate } from "./schema/trading.js";
 import type { SentBundle, SignedOrder } from "./sent-bundle.js";
 import { StreamCoverage } from "./stream-coverage.js";
+import type { PromisedRound } from "./stream-coverage.js";
 
 export class OrderTracker {
   /** The highest update that is proven to exist. Above `deliveredHeight`, it marks a gap. */
@@ -99,12 +100,8 @@ export class OrderTracker {
   addPromise(bundle: SentBundle, answer: LeaderAnswer, sender: number): void {
     this.unconfirmedSendTimesMs.delete(bundle.id);
     if (bundle.state === "sent") bundle.setPreconfirmed(answer);
-    const { id, firstSequence, orders } = bundle;
-    const hasFilledGap = this.coverage.addPromise(
-      answer.evidence.promise,
-      firstSequence,
-      firstSequence + orders.length - 1,
-    );
+    const { id } = bundle;
+    const hasFilledGap = this.coverBundle(bundle, answer.evidence.promise);
     if (this.heldPromises.mustHold(id, sender, answer)) {
       this.heldPromises.addPromise(id, sender, answer);
     } else {
@@ -112,6 +109,24 @@ export class OrderTracker {
       bundle.setSequenced(answer);
     }
     if (hasFilledGap) this.releasePromises();
+  }
+
+  /**
+   * For a promise that its own leader has sent. That of a sequenced bundle lets the next ones be sequenced in its round. A
+   * leader can order its own block as it likes, so its word needs no signature check.
+   */
+  extendCoverage({ orders, promise }: Preconfirmation): void {
+    let hasFilledGap = false;
+    for (const { orderId, witnessDigest } of orders) {
+      const bundle = this.bundles.get(formatHex(orderId));
+      if (bundle?.state === "sequenced" && equalBytes(bundle.plain.witnessDigest, witnessDigest))
+        hasFilledGap = this.coverBundle(bundle, promise) || hasFilledGap;
+    }
+    if (hasFilledGap) this.releasePromises();
+  }
+
+  private coverBundle({ firstSequence, orders }: SentBundle, round: PromisedRound): boolean {
+    return this.coverage.addPromise(round, firstSequence, firstSequence + orders.length - 1);
   }
 
   addOpenRound(sender: number, round: OpenRound): void {

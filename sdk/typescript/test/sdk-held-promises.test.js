@@ -97,6 +97,18 @@ test("C85: a cancel's outcome does not sequence the rest of its bundle, but the 
   assert.deepEqual(listSequenced(), [true, true]);
 });
 
+test("the second leader's promise of a sequenced bundle covers it for that leader's round", () => {
+  const tracker = new OrderTracker(0n, () => {});
+  const witnessDigest = Uint8Array.of(7);
+  const [earlier, later] = ["01", "02"].map((id) => trackBundle(tracker, [id], 8n, { witnessDigest }));
+  tracker.addOpenRound(2, { epoch: 1, round: 11n });
+  tracker.addPromise(earlier.bundle, makeAnswer(10n), 2);
+  tracker.addPromise(later.bundle, makeAnswer(11n), 2);
+  assert.equal(later.order.sequenced, undefined);
+  tracker.extendCoverage({ ...makeAnswer(11n).evidence, orders: [{ orderId: Uint8Array.of(1), witnessDigest }] });
+  assert.deepEqual(later.order.sequenced, makeProgress("sequenced", 11n));
+});
+
 test("a bundle of named cancels is sequenced behind a gap", () => {
   assert.deepEqual(promiseAfterGap({ namedCancelIds: ["02", "03"] }).listSequenced(), [true, true]);
 });

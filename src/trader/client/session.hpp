@@ -140,6 +140,9 @@ class Session final : public Client,
   void schedule_login_retry(AccountIndex account);
   Result<> handle(Link& link, protocol::Preconfirmation& message);
   Result<> handle(Link& link, const protocol::OpenRound& round);
+  // Returns whether a later bundle may have been waiting for it.
+  bool cover_bundle(const Bundle& bundle, const protocol::Promise& promise);
+  void extend_coverage(protocol::ValidatorIndex sender, const protocol::Preconfirmation& message);
   bool is_gap_free(BundleNumber number, const protocol::Promise& promise);
   void release_held_promises();
   void report_sequenced(Bundle& bundle, const PreconfirmedPtr& promise);

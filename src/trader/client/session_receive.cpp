@@ -170,6 +170,7 @@ Result<> Session::handle(Link& link, protocol::Preconfirmation& message) {
   if (!link.get_validator() || !is_known_epoch(epoch)) return {};
   router_.on_promised(*link.get_validator());
   schedule_source_.on_promised();
+  extend_coverage(*link.get_validator(), message);
   // A promise of another witness is worthless, because that copy may be invalid.
   const auto find_awaited_bundle = [this](const crypto::OrderFingerprint& promised) {
     Bundle* bundle = orders_.find_bundle(promised.commitment);
@@ -201,11 +202,7 @@ Result<> Session::handle(Link& link, protocol::Preconfirmation& message) {
         context_.get_listener().on_preconfirmed(order, preconfirmed);
       });
     }
-    if (bundle->first_sequence != 0) {
-      has_filled_gap |= context_.accounts[bundle->account].coverage.add_promise(
-          preconfirmed->message.promise.promise, bundle->first_sequence,
-          bundle->get_sequence(bundle->orders.size() - 1));
-    }
+    has_filled_gap |= cover_bundle(*bundle, preconfirmed->message.promise.promise);
     if (held_promises_.must_hold(bundle->number, *link.get_validator(), *preconfirmed)) {
       held_promises_.add_promise(bundle->number, *link.get_validator(), preconfirmed);
     } else {
@@ -222,6 +219,26 @@ Result<> Session::handle(Link& link, const protocol::OpenRound& round) {
   held_promises_.set_open_round(*link.get_validator(), round);
   release_held_promises();
   return {};
+}
+
+bool Session::cover_bundle(const Bundle& bundle, const protocol::Promise& promise) {
+  return bundle.first_sequence != 0 &&
+         context_.accounts[bundle.account].coverage.add_promise(promise, bundle.first_sequence,
+                                                                bundle.get_sequence(bundle.orders.size() - 1));
+}
+
+// The second leader's promise of a sequenced bundle lets the next bundles be sequenced in its round. A leader can order
+// its own block as it likes, so its word needs no signature check.
+void Session::extend_coverage(protocol::ValidatorIndex sender, const protocol::Preconfirmation& message) {
+  const protocol::Promise& promise = message.promise.promise;
+  if (context_.get_verifier().find_committee(promise.epoch)->get_leader(promise.round) != sender) return;
+  bool has_filled_gap = false;
+  for (const crypto::OrderFingerprint& promised : message.orders) {
+    const Bundle* bundle = orders_.find_bundle(promised.commitment);
+    if (bundle != nullptr && bundle->is_sequenced && bundle->witness_digest == promised.witness_digest)
+      has_filled_gap |= cover_bundle(*bundle, promise);
+  }
+  if (has_filled_gap) release_held_promises();
 }
 
 bool Session::is_gap_free(BundleNumber number, const protocol::Promise& promise) {
