@@ -2,7 +2,7 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import { readFile, writeFile } from "node:fs/promises";
-import { createServer } from "node:http";
+import { createServer, request } from "node:http";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 
@@ -174,5 +174,19 @@ test("status is degraded by a voting validator with a wrong clock or incomplete 
     ]);
     assert.equal(exitCode, expectedExitCode);
     assert.match(output, /validator-003 .* jailed/);
+  }
+});
+
+test("S16: another host's refused records do not use up the limit of a block", async () => {
+  const postEmptyRecord = async (localAddress) => {
+    const url = `${validators[0].http_url}/v1/records`;
+    const [response] = await once(request(url, { method: "POST", localAddress }).end(), "response");
+    return response.resume().statusCode;
+  };
+  for (let count = 0; count < 4; ++count) {
+    await waitUntil("the other host has reached its limit", async () =>
+      (await Promise.all(Array.from({ length: 40 }, () => postEmptyRecord("127.0.0.2")))).includes(429),
+    );
+    assert.equal(await postEmptyRecord("127.0.0.3"), 400);
   }
 });

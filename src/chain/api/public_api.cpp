@@ -131,7 +131,9 @@ Result<uint64_t, HttpError> get_integer_parameter(const net::HttpRequest& reques
 }
 
 PublicApi::PublicApi(PublicApiSources sources)
-    : sources_(std::move(sources)), chain_id_(sources_.genesis.compute_chain_id()) {
+    : sources_(std::move(sources)),
+      chain_id_(sources_.genesis.compute_chain_id()),
+      pending_requests_(max_pending_request_count) {
   add_route("GET", "/v1/chain", {}, [this](const auto&) -> HttpResult {
     return make_json_response(TUVALO_TRY(describe_chain(sources_, chain_id_)));
   });
@@ -169,8 +171,7 @@ void PublicApi::add_route(std::string method, std::string path, std::vector<std:
 }
 
 void PublicApi::handle_request(net::HttpRequest request, std::shared_ptr<net::HttpResponder> responder) {
-  if (++pending_count_ > max_pending_request_count) {
-    --pending_count_;
+  if (!pending_requests_.try_acquire_slot(request.remote_address.host)) {
     return responder->reply(make_error_response(503, "too many requests are waiting; retry later"));
   }
   post_request(std::move(request), std::move(responder), sources_.store_runner != nullptr);
@@ -184,7 +185,7 @@ void PublicApi::post_request(net::HttpRequest request, std::shared_ptr<net::Http
     if (may_wait_for_store && response.status == 404 && stored_height < sources_.get_tip().finalized_height)
       return sources_.store_runner->post([this, request, responder] { post_request(request, responder, false); });
     responder->reply(std::move(response));
-    --pending_count_;
+    pending_requests_.release_slot(request.remote_address.host);
   });
 }
 

@@ -5,9 +5,9 @@
 //   make_error_response:  api.make_error_response(status, cause)
 #pragma once
 
-#include <atomic>
 #include <boost/json/fwd.hpp>
 
+#include "api/host_shares.hpp"
 #include "api/messages.hpp"
 #include "net/http.hpp"
 #include "protocol/genesis.hpp"
@@ -90,7 +90,7 @@ class PublicApi {
   PublicApiSources sources_;
   protocol::ChainId chain_id_;
   std::map<std::string, Route, std::less<>> routes_;  // by path
-  std::atomic<size_t> pending_count_ = 0;
+  HostShares pending_requests_;
 };
 
 }  // namespace tuvalo::api

@@ -16,7 +16,8 @@ namespace {
 constexpr std::array<std::string_view, 4> read_paths{"/v1/staking", "/v1/markets", "/v1/raw/staking",
                                                      "/v1/raw/markets"};
 constexpr size_t max_waiting_reader_count = 256;
-constexpr size_t max_records_per_height = 8;
+constexpr size_t max_host_records_per_height = 8;
+constexpr size_t max_accepted_records_per_height = 32;
 
 json::object describe_values(const ParameterValues& values) { return {values.begin(), values.end()}; }
 
@@ -202,7 +203,7 @@ bool StateEndpoints::handle_request(const net::HttpRequest& request, const Respo
   }
   if (api_.refuse_parameters(request, *responder)) return true;
   if (request.path == "/v1/records") {
-    submit_record(request.body, responder);
+    submit_record(request, responder);
   } else if (request.path == "/v1/raw/absence") {
     responder->reply(poll_absence(request));
   } else {
@@ -260,7 +261,7 @@ net::HttpResponse StateEndpoints::poll_absence(const net::HttpRequest& request) 
       api::make_binary_response(validator_.poll_absence(request.remote_address.host, std::move(*leaves))));
 }
 
-void StateEndpoints::submit_record(const std::string& body, const Responder& responder) {
+void StateEndpoints::submit_record(const net::HttpRequest& request, const Responder& responder) {
   const ValidatorStatus status = validator_.get_status();
   if (const Result<> checked = check_state_current(status); !checked) {
     return responder->reply(api_.make_error_response(503, checked.error().message));
@@ -268,14 +269,25 @@ void StateEndpoints::submit_record(const std::string& body, const Responder& res
   const Height height = status.finalized_height;
   {
     const std::lock_guard lock(mutex_);
-    if (std::exchange(record_height_, height) != height) record_count_ = 0;
-    if (++record_count_ > max_records_per_height) {
+    if (std::exchange(record_height_, height) != height) {
+      host_record_counts_.clear();
+      accepted_record_count_ = 0;
+    }
+    const bool is_full = accepted_record_count_ >= max_accepted_records_per_height;
+    if (is_full || ++host_record_counts_[request.remote_address.host] > max_host_records_per_height) {
       return responder->reply(api_.make_error_response(
-          429, fmt::format("the limit of {} records per block is reached; retry", max_records_per_height)));
+          429, fmt::format("the limit of {} records per block{} is reached; retry",
+                           is_full ? max_accepted_records_per_height : max_host_records_per_height,
+                           is_full ? "" : " and host")));
     }
   }
-  validator_.submit_record({body.begin(), body.end()}, [this, responder, status](const Result<>& result) {
-    if (result) return responder->reply(api_.make_json_response({}));
+  validator_.submit_record({request.body.begin(), request.body.end()}, [this, responder,
+                                                                        status](const Result<>& result) {
+    if (result) {
+      const std::lock_guard lock(mutex_);
+      ++accepted_record_count_;
+      return responder->reply(api_.make_json_response({}));
+    }
     const std::string prefix =
         status.state == ChainState::live ? "" : fmt::format("in this node's state of {} ms ago, ", status.age / 1ms);
     responder->reply(api_.make_error_response(400, prefix + result.error().message));

@@ -37,7 +37,7 @@ class StateEndpoints {
   void answer_waiting_readers(const PublicStatePtr& state);
   net::HttpResponse make_response(const std::string& path, const PublicStatePtr& state) const;
   net::HttpResponse poll_absence(const net::HttpRequest& request);
-  void submit_record(const std::string& body, const Responder& responder);
+  void submit_record(const net::HttpRequest& request, const Responder& responder);
 
   Validator& validator_;
   const api::PublicApi& api_;
@@ -47,7 +47,9 @@ class StateEndpoints {
   PublicStatePtr cached_state_;
   std::vector<Reader> waiting_readers_;
   protocol::Height record_height_;
-  size_t record_count_ = 0;  // submitted at `record_height_`
+  // Both count at `record_height_`. Refused records count only against their host.
+  std::map<std::string, size_t> host_record_counts_;
+  size_t accepted_record_count_ = 0;
 };
 
 }  // namespace tuvalo::node
