@@ -1,4 +1,4 @@
-# K12 (partly open): ages across a suspension or a restart in a halt
+# K12: ages across a suspension or a restart in a halt
 
 ## Found by
 
@@ -28,8 +28,10 @@ Both only raise the estimate, which stays marked. Unmarking it was rejected: a n
 Reporting only a lower bound, the uptime, was rejected too: it is true, but a reader who ignores the mark would take an old block for a fresh one even when all clocks are right.
 
 What remains is a host that reboots and reaches no honest node with a bound. No fix of that is possible. Take two runs in which every host is powered off. In one they boot a second later. In the other they boot an hour later,
-with every clock set back by an hour. Disks, clocks and messages are equal, so the reported ages are equal, and no finite age is an upper bound in all such runs. The node
-therefore marks the age as estimated and never says `live`. The simulator allows such an age to be low by only 1.5 s plus the run's clock error ([T4](t4-simulator-exceptions.md)).
+with every clock set back by an hour. Disks, clocks and messages are equal, so the reported ages are equal, and no finite age is an upper bound in all such runs.
+
+Until release 0.6.0 the node gave a marked estimate then. It now reports the age as unknown: 10^12 ms, which exceeds every true age. A null was rejected, because typed readers and release 0.6.0 parse a number, and a missing
+header reads as 0. The cost is that such a node no longer shows the estimate when its clock is right. `tuvalo status` and the pages say "an unknown time".
 
 Seed 7022769 was not traced. It passes on every build that was tried for [K17](k17-halt-after-a-join.md).
 
@@ -38,7 +40,7 @@ Seed 7022769 was not traced. It passes on every build that was tried for [K17](k
 `LaggingValidatorTest.TheAgeIncludesTheTimeForWhichTheHostWasSuspended` and "K12" of
 `sdk/typescript/test/sdk-state.test.js` fail without the fix. `SystemClock.IncludesTheTimeForWhichTheHostWasSuspended` covers the nodes, by advancing
 that clock; no real host was suspended. `BlockAgeLimit.ARestartWithinOneBootNeedsNoWallClock` and `BlockAge.ComesFromPeersAfterARebootInAHalt` cover the two sources.
-`BlockAgeLimit.KnownIssueK12AfterARebootWithoutPeersAnEstimateFollowsAWrongClock` is expected to fail.
+`BlockAgeLimit.AfterARebootWithoutPeersTheAgeIsUnknown` covers the rest.
 
 ## Cost
 

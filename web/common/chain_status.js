@@ -1,6 +1,6 @@
 // The status indicator, and the banner that makes a halt plain to see. It also polls in a hidden tab, for the title.
 import { createElement, createSpan, getElement, setContent } from "./dom.js";
-import { formatDecimal, formatDuration } from "./format.js";
+import { formatDecimal, formatDuration, unknownAgeMs } from "./format.js";
 import { fetchJson, ReplyError } from "./polling.js";
 
 /** @typedef {{state: string, finalized_height: number, age_ms: number, epoch?: number, is_age_estimated?: boolean}} ChainStatus */
@@ -22,7 +22,7 @@ function describeStatus(status, serverName) {
     ];
   }
   if (status.state === "live") return ["good", "Live", ""];
-  const age = `${status.is_age_estimated ? "an estimated " : ""}${formatDuration(status.age_ms)}`;
+  const age = `${status.is_age_estimated && status.age_ms < unknownAgeMs ? "an estimated " : ""}${formatDuration(status.age_ms)}`;
   const lastBlock = `block ${formatDecimal(status.finalized_height)}, ${age} ago`;
   if (status.state !== "stalled") return ["warning", "Catching up", `The ${serverName} is at ${lastBlock}.`];
   const explanation =

@@ -13,8 +13,12 @@ export const formatMoney = (usd) =>
       .replace(/^-0\.00$/, "0.00"),
   );
 
+/** What a node reports if nothing bounds its block's age. */
+export const unknownAgeMs = 1e12;
+
 /** @param {number} durationMs */
 export function formatDuration(durationMs) {
+  if (durationMs >= unknownAgeMs) return "an unknown time";
   if (durationMs < 10) return `${durationMs.toFixed(1)} ms`;
   if (durationMs < 1000) return `${Math.round(durationMs)} ms`;
   const seconds = Math.floor(durationMs / 1000);

@@ -7,6 +7,9 @@ namespace tuvalo::api {
 constexpr Duration min_estimated_age = 2s;
 
 BlockAge compute_block_age(const AgeEvidence& evidence, Instant now, uint64_t time_ms) {
+  // Only wall clocks date the block then, and they can be wrong by any amount.
+  if (!evidence.time_before_finality && !evidence.inherited_time && evidence.block_time_ms > 0)
+    return {std::chrono::milliseconds(unknown_age_ms), true};
   const Instant estimated_time =
       std::min(evidence.started_at - min_estimated_age, evidence.inherited_time.value_or(now));
   Duration age = now - evidence.time_before_finality.value_or(estimated_time);

@@ -8,6 +8,9 @@
 
 namespace tuvalo::api {
 
+// Stands for an age that nothing bounds. It exceeds every true age, so a reader that ignores its meaning is not misled.
+inline constexpr uint64_t unknown_age_ms = 1'000'000'000'000;
+
 struct AgeEvidence {
   Instant started_at;          // of this process
   uint64_t block_time_ms = 0;  // 0 for the genesis block
@@ -19,8 +22,8 @@ struct AgeEvidence {
 
 struct BlockAge {
   Duration duration{};
-  // If true, this process has not measured the age, and `duration` is above every threshold of a stall. If false, or
-  // with an inherited time, it is an upper bound on the time since the block became final.
+  // If true, this process has not measured the age, and `duration` is above every threshold of a stall. Without an
+  // inherited time it is then `unknown_age_ms`. It is always an upper bound on the time since the block became final.
   bool is_estimated = false;
 };
 

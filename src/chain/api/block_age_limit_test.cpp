@@ -1,4 +1,4 @@
-#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
 
 #include "api/block_age.hpp"
 #include "api/finality_time_file.hpp"
@@ -22,9 +22,8 @@ Duration compute_age_after_restart(const std::string& boot_id) {
 
 TEST(BlockAgeLimit, ARestartWithinOneBootNeedsNoWallClock) { EXPECT_EQ(compute_age_after_restart("first boot"), 1h); }
 
-TEST(BlockAgeLimit, KnownIssueK12AfterARebootWithoutPeersAnEstimateFollowsAWrongClock) {
-  const Duration age = compute_age_after_restart("second boot");
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(age, 1h) << "K12: the age is understated", "K12: ");
+TEST(BlockAgeLimit, AfterARebootWithoutPeersTheAgeIsUnknown) {
+  EXPECT_EQ(compute_age_after_restart("second boot") / 1ms, unknown_age_ms);
 }
 
 }  // namespace

@@ -14,7 +14,7 @@ TEST(BlockAge, AWrongWallClockCanOnlyRaiseABoundedAge) {
 }
 
 TEST(BlockAge, AnEstimateIsMarkedAndNeverLooksFresh) {
-  const AgeEvidence evidence{Instant(9s), 100'000};
+  const AgeEvidence evidence{Instant(9s), 100'000, std::nullopt, Instant(9s)};
   EXPECT_THAT(compute_block_age(evidence, Instant(10s), 40'000), FieldsAre(3s, true));
   EXPECT_THAT(compute_block_age(evidence, Instant(10s), 160'000), FieldsAre(60s, true));
 }

@@ -4,6 +4,7 @@
 #include <future>
 
 #include "api/api_client.hpp"
+#include "api/block_age.hpp"
 #include "protocol/limits.hpp"
 #include "util/text_table.hpp"
 
@@ -152,6 +153,7 @@ double compute_stake_share(const ClusterStatus& cluster, Predicate is_counted) {
 }
 
 std::string format_age(uint64_t age_ms) {
+  if (age_ms >= api::unknown_age_ms) return "an unknown time";
   return age_ms < 10'000 ? fmt::format("{} ms", age_ms) : fmt::format("{} s", age_ms / 1000);
 }
 
