@@ -25,9 +25,11 @@ class PathMisuseTest : public testing::Test {
 };
 
 // An order without a pre-confirmation counts as infinite.
-Duration get_p99_sequencing_delay(const LoadGenerator& generator) {
+Duration get_p99_delay(const LoadGenerator& generator, Duration LoadRecord::* delay, bool has_only_cancels = false) {
   std::vector<Duration> delays;
-  for (const LoadRecord& record : generator.get_records()) delays.push_back(record.sequencing_delay);
+  for (const LoadRecord& record : generator.get_records()) {
+    if (record.is_cancel || !has_only_cancels) delays.push_back(record.*delay);
+  }
   std::ranges::sort(delays);
   return delays.at(delays.size() * 99 / 100);
 }
@@ -45,11 +47,13 @@ TEST_F(PathMisuseTest, ATraderWhoMisusesTheDirectPathSlowsOnlyItself) {
   for (LoadGenerator& generator : generators) generator.set_rate(0);
   ASSERT_TRUE(wait_until([&] { return generators[0].get_unresolved_count() == 0; }));
 
-  fmt::print("honest p99: {} us\n", get_p99_sequencing_delay(generators[0]) / 1us);
-  EXPECT_LT(get_p99_sequencing_delay(generators[0]) / 1ms, 10);
+  EXPECT_LT(get_p99_delay(generators[0], &LoadRecord::preconfirmation_delay) / 1ms, 10);
+  EXPECT_LT(get_p99_delay(generators[0], &LoadRecord::sequencing_delay, true) / 1ms, 10);
+  // A round's first orders can also wait for the outcome of the round before, which comes 15 ms after its cutoff.
+  EXPECT_LT(get_p99_delay(generators[0], &LoadRecord::sequencing_delay) / 1ms, 10 + 15);
   EXPECT_EQ(std::ranges::count_if(generators[0].get_records(), &LoadRecord::is_refused), 0);
   for (const LoadRecord& record : generators[0].get_records()) ASSERT_LT(record.finality_delay.value_or(1h) / 1ms, 200);
-  EXPECT_GT(get_p99_sequencing_delay(generators[1]) / 1ms, 100);
+  EXPECT_GT(get_p99_delay(generators[1], &LoadRecord::sequencing_delay) / 1ms, 100);
 }
 
 net::SharedFrame drop_votes(HostId /*receiver*/, uint16_t server_port, net::SharedFrame frame) {

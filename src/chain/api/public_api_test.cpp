@@ -130,11 +130,21 @@ TEST(PublicApi, RefusesRequestsPastItsBacklog) {
   const ServedChain chain;
   PublicApi api({chain.genesis, *chain.results, *chain.log, [] { return ChainTip{}; }, pool});
   const auto responder = std::make_shared<CountingResponder>();
+  const auto send_request = [&](int host) {
+    net::HttpRequest request = make_request("GET", "/v1/raw/genesis");
+    request.remote_address.host = std::to_string(host);
+    api.handle_request(std::move(request), responder);
+  };
   for (int round = 0; round < 2; ++round) {
-    for (int count = 0; count < 300; ++count) api.handle_request(make_request("GET", "/v1/raw/genesis"), responder);
+    for (int host = 0; host < 300; ++host) send_request(host);
     for (const Task& task : std::exchange(pool.tasks, {})) task();
   }
   EXPECT_EQ(responder->counts, (std::map<unsigned, int>{{200, 512}, {503, 88}}));
+
+  for (int count = 0; count < 300; ++count) send_request(0);
+  EXPECT_EQ(pool.tasks.size(), 128);
+  send_request(1);
+  EXPECT_EQ(pool.tasks.size(), 129);
 }
 
 TEST(CompleteBucket, ProvesEveryPrefixAndRefusesAShortenedRange) {
