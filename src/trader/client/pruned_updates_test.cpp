@@ -61,6 +61,19 @@ TEST_F(PrunedUpdatesTest, AnOrderOfTheMissedUpdatesEndsBeforeALaterUpdateIsDeliv
   EXPECT_EQ(resumed.update_heights.size(), heights.size() - 70);
 }
 
+TEST_F(PrunedUpdatesTest, AnOutageDuringTheSearchSkipsNoRetainedUpdate) {
+  prune_updates({70, 70, 70, 70});
+  TestClient resumed(chain, 2);
+  resumed.add_account({.key = make_test_key(0), .resume_after = heights[0]});
+  chain.loop.run_for(2s);
+  intercept_messages<protocol::UpdatesReply>(chain, 4, [](protocol::UpdatesReply& /*reply*/) { return false; });
+  chain.loop.run_for(30s);
+  prune_updates({70, 70, 70, 70});
+  chain.loop.run_for(30s);
+  EXPECT_THAT(resumed.missed_heights, testing::ElementsAre(heights[69]));
+  EXPECT_EQ(resumed.update_heights, std::vector(heights.begin() + 70, heights.end()));
+}
+
 TEST_F(PrunedUpdatesTest, AKeyThatIsRefusedForAWhileMissesNoUpdate) {
   intercept_messages<protocol::UpdatesReply>(chain, 4, [&](protocol::UpdatesReply& reply) {
     reply = {account, protocol::ReadFailure::not_authorized};

@@ -172,18 +172,24 @@ uint64_t Recovery::RetentionSearch::get_step_blocks() const {
   return std::min(max_step_blocks, (std::max(available_height, unavailable_height) - unavailable_height).value / 2);
 }
 
-// Validators prune at different heights, so each in turn is asked for older updates than those found so far.
-bool Recovery::try_continue_search(Fetch& fetch, const UpdateStream& stream, size_t target_count) const {
+// Validators prune at different heights, so each in turn is asked for older updates than those found so far. A
+// timeout shows no absence, so the search goes round until a quorum has answered it to the end.
+bool Recovery::try_continue_search(Fetch& fetch, const UpdateStream& stream,
+                                   const std::vector<ValidatorInfo>& targets) const {
   const std::optional<RetentionSearch>& search = fetch.search;
   const bool is_on_target = search && search->attempt_index == fetch.attempt_index;
   if (is_on_target && search->get_step_blocks() > 0 && poll_time_ < search->deadline) return true;
+  if (search && search->get_step_blocks() == 0)
+    fetch.searched.insert(targets[search->attempt_index % targets.size()].index);
   fetch.attempt_index = search ? search->attempt_index + 1 : 0;
   fetch.deadline.reset();
   fetch.search = RetentionSearch{.unavailable_height = stream.get_delivered_height(),
                                  .available_height = stream.get_gap_end(context_.head.get_height()),
                                  .deadline = poll_time_ + retention_search_timeout,
                                  .attempt_index = fetch.attempt_index};
-  return fetch.attempt_index < target_count && fetch.search->get_step_blocks() > 0;
+  const bool has_asked_enough =
+      fetch.attempt_index >= targets.size() && context_.has_stake(fetch.searched, protocol::Threshold::quorum);
+  return !has_asked_enough && fetch.search->get_step_blocks() > 0;
 }
 
 bool Recovery::poll_fetch(AccountIndex account, Fetch& fetch, const std::vector<ValidatorInfo>& targets,
@@ -198,7 +204,7 @@ bool Recovery::poll_fetch(AccountIndex account, Fetch& fetch, const std::vector<
   const Account& state = context_.accounts[account];
   const bool is_unavailable = poll_time_ - std::max(fetch.start_time, fetch.busy_time) >= min_fetch_duration &&
                               context_.has_stake(fetch.lacking, protocol::Threshold::quorum);
-  if ((fetch.search || is_unavailable) && !try_continue_search(fetch, *state.stream, targets.size())) return true;
+  if ((fetch.search || is_unavailable) && !try_continue_search(fetch, *state.stream, targets)) return true;
   const protocol::Height after = fetch.search ? fetch.search->available_height - fetch.search->get_step_blocks()
                                               : state.stream->get_delivered_height();
 

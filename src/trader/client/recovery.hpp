@@ -61,6 +61,7 @@ class Recovery {
     std::optional<protocol::ValidatorIndex> asked;
     std::set<protocol::ValidatorIndex> lacking;
     std::optional<RetentionSearch> search;
+    std::set<protocol::ValidatorIndex> searched;
     Instant busy_time;  // Of the last `over_quota` or `not_authorized` reply within max_busy_duration of `start_time`.
   };
   struct DropRound {
@@ -72,8 +73,9 @@ class Recovery {
 
   std::optional<AccountIndex> take_queued_gap();
   void start_fetches(const std::vector<protocol::ValidatorInfo>& targets);
-  // Returns false once every validator has been searched.
-  bool try_continue_search(Fetch& fetch, const UpdateStream& stream, size_t target_count) const;
+  // Returns false once every validator has been asked, and a quorum searched.
+  bool try_continue_search(Fetch& fetch, const UpdateStream& stream,
+                           const std::vector<protocol::ValidatorInfo>& targets) const;
   // Returns true when the fetch has ended.
   bool poll_fetch(AccountIndex account, Fetch& fetch, const std::vector<protocol::ValidatorInfo>& targets,
                   Duration timeout);
