@@ -52,6 +52,7 @@ export interface AccountListener {
 }
 
 export class AccountClient implements SessionHandler {
+  hasMissedUpdates = false;
   readonly session: Session;
   readonly queue: BundleQueue;
   readonly tracker: OrderTracker;
@@ -344,8 +345,10 @@ export class AccountClient implements SessionHandler {
     // Validators prune at different heights, so the rotation must have passed every one.
     const hasAskedAll = this.validatorsWithoutUpdates.has(validator.index);
     this.validatorsWithoutUpdates.add(validator.index);
-    if (hasAskedAll && this.context.verifier.getCommittee().exceedsThirds(this.validatorsWithoutUpdates, 2))
+    if (hasAskedAll && this.context.verifier.getCommittee().exceedsThirds(this.validatorsWithoutUpdates, 2)) {
+      this.hasMissedUpdates = true;
       this.listener.onFatalError(reason);
+    }
     throw new Error(reason);
   }
 

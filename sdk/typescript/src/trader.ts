@@ -261,6 +261,11 @@ export class Trader extends EventEmitter<TraderEvents> {
     this.reportState();
   }
 
+  /** Whether it has closed because validators no longer hold the updates after `resumeAfter`. */
+  get hasMissedUpdates(): boolean {
+    return this.client.hasMissedUpdates;
+  }
+
   get genesis(): Genesis {
     return this.context.verifier.genesis;
   }
