@@ -1,8 +1,10 @@
 // The trading page in headless Chromium: a sign-out with several tabs, repeated taps, and what it says of positions.
 import assert from "node:assert/strict";
+import { readFile } from "node:fs/promises";
+import { join } from "node:path";
 import { after, before, test } from "node:test";
 
-import { waitUntil } from "../harness/devnet.js";
+import { runTuvalo, waitUntil } from "../harness/devnet.js";
 import { createContext, waitForRow, waitForText } from "./browser_testing.js";
 import { clickButton, PageDevnet, submitOrder, waitForAccount } from "./trading_page_testing.js";
 
@@ -54,6 +56,26 @@ test("W36: a sign-out ends the session of every tab, also of one that was elsewh
   for (const tab of [waitingTab, absentTab]) await tab.locator("#login").waitFor();
   await otherAccountTab.reload();
   await waitForAccount(otherAccountTab);
+});
+
+test("W50: the revocation of the page's key is not taken for pruned updates", async () => {
+  const path = join(cluster.devnet.scratchDirectory, "trade.key");
+  const { account } = await cluster.runTerminal(1, "balance");
+  const publicKey = (await runTuvalo("key", "create-trade-key", "--account", account, "--output", path)).trim();
+  const changeKey = (verb) =>
+    runTuvalo("key", verb, "--public-key", publicKey, "--devnet", cluster.devnet.directory, "--trader", 1);
+  await changeKey("authorize");
+  const page = await cluster.openTab(await createContext());
+  await page.click("summary");
+  await page.fill("#secret", (await readFile(path, "utf8")).trim());
+  await page.press("#secret", "Enter");
+  await waitForAccount(page);
+  await changeKey("revoke");
+  // Only the error that closes the SDK has no validator's address before it.
+  await waitForText(page, "banner", /(yet\.|;) the key is/);
+  await changeKey("authorize");
+  await waitForText(page, "chain-state", "Live");
+  assert.ok(await page.isHidden("#action-notices"));
 });
 
 test("W39: two taps on Cancel cancel one order", async () => {

@@ -51,7 +51,6 @@ export class AccountSession {
   onChange = (): void => {};
   onUpdate = (): void => {};
   private isConnected = false;
-  private readonly tradersClosedByPage = new WeakSet<Trader>();
   private nextRegistrationTimeMs = 0;
   private nextSaveTimeMs = 0;
   private lastClientOrderId = 0n;
@@ -174,8 +173,7 @@ export class AccountSession {
     } catch (error) {
       if (error instanceof TimeoutError) return;
       this.addFailure(getErrorMessage(error));
-      // The SDK closes itself only if it can never read the updates.
-      if (this.tradersClosedByPage.has(trader)) return;
+      if (!trader.hasMissedUpdates) return;
       this.record.hasSkipNotice ||= this.record.resumeHeight !== undefined;
       records.skipMissedUpdates(this.record);
     }
@@ -187,7 +185,6 @@ export class AccountSession {
   }
 
   private closeTrader(reason: string): void {
-    if (this.trader !== undefined) this.tradersClosedByPage.add(this.trader);
     this.trader?.close(reason);
   }
 
