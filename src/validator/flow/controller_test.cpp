@@ -233,6 +233,25 @@ TEST_F(ControllerTest, PressureEndsAlthoughOrdinaryDelaysOfFinalityKeepDraining)
   EXPECT_EQ(grant.bottleneck, std::nullopt);
 }
 
+TEST_F(ControllerTest, BurstsOnAnIdlePathDoNotProlongThePressureOfAHalt) {
+  const auto offer_bursts = [&](Duration duration) {
+    for (const Instant end_time = now + duration; now < end_time;) {
+      offer_load(5'000, 12ms);
+      offer_load(0, 88ms);
+    }
+  };
+  offer_bursts(2s);
+  network.busy_end_time = now + 2s;
+  offer_bursts(2s);
+  ASSERT_EQ(grant.bottleneck, Stage::network);
+  offer_bursts(2s);
+  refused_count = 0;
+  had_pressure = false;
+  offer_bursts(5s);
+  EXPECT_EQ(refused_count, 0);
+  EXPECT_FALSE(had_pressure);
+}
+
 TEST_F(ControllerTest, AnOverdraftDoesNotProlongThePressure) {
   queues[2].orders_per_second = 10'000;
   offer_load(20'000, 4s);

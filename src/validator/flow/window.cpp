@@ -11,8 +11,10 @@ constexpr Duration max_update_interval = 20ms;
 constexpr Duration proven_rate_lifetime = 4s;
 constexpr Duration overdraft_lifetime = 250ms;
 constexpr int64_t min_size = 128;
-// Pressure ends once the limit has not been reached for this long.
+// Pressure ends once the limit has not held back a lasting excess for this long.
 constexpr Duration pressure_duration = 300ms;
+// A lane that leaves more than this share of its paced credit unused reaches its limit only in bursts.
+constexpr double max_unused_credit_ratio = 0.1;
 // A lane that is late within this time of reaching its limit comes under pressure at once.
 constexpr Duration limit_memory = 1300ms;
 // Under pressure, the least rate is the first plus the second times the proven rate. The most is the third times the
@@ -144,14 +146,20 @@ bool Window::is_limit_reached() const {
 
 void Window::advance_paced_limit(Instant now, Duration elapsed) {
   if (is_limit_reached()) limit_memory_end_time_ = now + limit_memory;
-  if (is_limit_reached() || is_blocked(now) || input_.has_other_pressure) pressure_end_time_ = now + pressure_duration;
+  const bool has_excess = unused_credit_ratio_ < max_unused_credit_ratio || get_oldest_wait(now) > get_noise_delay();
+  if ((is_limit_reached() && has_excess) || is_blocked(now) || input_.has_other_pressure)
+    pressure_end_time_ = now + pressure_duration;
   const auto admitted = static_cast<double>(input_.admitted_count);
   // An overdraft stands for queued orders. Repaying it after the queue has drained would only leave the path idle.
   if (!input_.must_drain && get_oldest_wait(now) <= 0us) limit_ = std::max(limit_, admitted);
   // The overdraft of accounts below their share decays. That moves capacity to their lane from the other lanes.
   limit_ -= std::max(admitted - limit_, 0.0) * std::expm1(-1.0 * elapsed / overdraft_lifetime);
-  limit_ = std::min(limit_ + paced_rate_ * convert_to_seconds(elapsed),
-                    admitted + 2 + paced_rate_ * convert_to_seconds(options_.target_queue_delay + max_batch_interval));
+  const double credit = paced_rate_ * convert_to_seconds(elapsed);
+  const double max_limit =
+      admitted + 2 + paced_rate_ * convert_to_seconds(options_.target_queue_delay + max_batch_interval);
+  const double unused_ratio = credit > 0 ? std::clamp((limit_ + credit - max_limit) / credit, 0.0, 1.0) : 0;
+  unused_credit_ratio_ -= std::expm1(-1.0 * elapsed / pressure_duration) * (unused_ratio - unused_credit_ratio_);
+  limit_ = std::min(limit_ + credit, max_limit);
 }
 
 AdmissionLimits Window::update_limits(Instant now, Duration elapsed, const WindowInput& input) {
@@ -169,6 +177,7 @@ AdmissionLimits Window::update_limits(Instant now, Duration elapsed, const Windo
   const bool is_full = limit_ <= static_cast<double>(input.admitted_count);
   if (!has_pressure && (is_full || (is_late_ && (input.has_other_pressure || now < limit_memory_end_time_)))) {
     pressure_end_time_ = now + pressure_duration;
+    unused_credit_ratio_ = 0;
     timely_size_ = get_size();
   }
   const auto limit = static_cast<int64_t>(limit_);

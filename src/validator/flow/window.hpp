@@ -4,7 +4,8 @@
 // The window is *open* until the lane fills it. It then holds every order that came before the lane was late, and
 // at least what the path has been shown to complete in `stall_tolerance`. So a burst or a stall within those durations
 // causes no refusal, whatever the timing of the completions. A lane that fills it is under *pressure*: the window then
-// advances at the completion rate, and shrinks to the path's delay plus `target_queue_delay`. See
+// advances at the completion rate, and shrinks to the path's delay plus `target_queue_delay`. The pressure lasts
+// while the lane uses up that rate or its orders wait in a queue, so bursts on an idle path end it. See
 // journal/decisions/one-window.md.
 #pragma once
 
@@ -101,7 +102,8 @@ class Window {
   Instant pressure_end_time_ = Instant::min();
   Instant limit_memory_end_time_ = Instant::min();
   double paced_rate_ = 0;
-  double limit_ = 0;  // of WindowInput::admitted_count, for Priority::excess_order
+  double unused_credit_ratio_ = 0;  // an exponential average since the pressure began
+  double limit_ = 0;                // of WindowInput::admitted_count, for Priority::excess_order
 };
 
 }  // namespace tuvalo::flow
