@@ -212,7 +212,7 @@ class LeakTest : public testing::Test {
   }
 
   static std::string fetch_all_replies(const std::string& url, int64_t last_height, protocol::Height fill_height) {
-    net::HttpClient client(url, {default_timeout});
+    net::HttpClient client(url, {default_timeout, api::max_reply_bytes});
     std::string replies;
     const auto fetch = [&](std::string_view method, const std::string& target, const Bytes& body = {}) {
       const net::HttpResponse response = require_value(client.send_request(method, target, to_text(body)));

@@ -121,9 +121,16 @@ struct Url {
 [[nodiscard]] Result<Url> parse_url(std::string_view text);
 
 struct HttpClientOptions {
-  // Covers one whole request, connecting included.
+  // A request fails after this long, plus two round trips, without progress.
   Duration timeout = 5s;
-  size_t max_body_bytes = size_t{256} << 20;
+  // A longer body fails the request. That of a status from 300 on is left out past this or max_error_body_bytes.
+  size_t max_body_bytes = size_t{1} << 20;
+  // Bounds one whole request. Without it, a request may take `timeout`, four round trips, and the time of the bytes
+  // received so far at min_body_bytes_per_second.
+  std::optional<Duration> max_duration{};
+
+  static constexpr size_t max_error_body_bytes = 64 << 10;
+  static constexpr size_t min_body_bytes_per_second = 16'000;
 };
 
 // Keeps one connection to one server alive, and reconnects as needed. HTTPS servers are checked against the system's
@@ -136,6 +143,13 @@ class HttpClient {
   HttpClient(HttpClient&&) noexcept;
   HttpClient& operator=(HttpClient&&) noexcept;
   ~HttpClient();
+
+  // A change applies from the next request on.
+  HttpClientOptions& edit_options();
+  // `is_cancelled` is called between the reads of a body, and true fails the request.
+  void set_cancellation_check(std::function<bool()> is_cancelled);
+  // Whether the last request failed because of max_body_bytes.
+  bool has_exceeded_body_limit() const;
 
   // An error means that no response arrived; a response of any status is a value.
   [[nodiscard]] Result<HttpResponse> send_request(std::string_view method, std::string_view target,

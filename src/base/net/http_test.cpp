@@ -44,7 +44,7 @@ class HttpTest : public testing::Test {
   HttpClient start_server(HttpHandler handler, Duration client_timeout = 60s) {
     server = start_http_server(options, std::move(handler)).value();
     options.address = server->get_address();
-    return HttpClient("http://" + to_string(options.address), {.timeout = client_timeout});
+    return HttpClient("http://" + to_string(options.address), {.timeout = client_timeout, .max_body_bytes = 64 << 20});
   }
 
   Tcp::socket send_raw_request(const std::string& text) {

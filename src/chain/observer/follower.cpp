@@ -16,6 +16,9 @@ constexpr Duration poll_interval = 20ms;
 constexpr Duration retry_interval = 100ms;
 // After every upstream has failed, their links may be too slow for the short timeout.
 constexpr Duration long_timeout_duration = 10s;
+// While the observer is caught up, every block waits for a request, and another node can answer it.
+constexpr int short_timeout_divisor = 6;
+constexpr int max_request_duration_factor = 256;
 constexpr Duration sync_interval = 1s;
 // A validator that has just started has no checkpoint until its next snapshot height.
 constexpr Duration checkpoint_timeout = 15s;
@@ -52,16 +55,12 @@ Follower::Follower(const ObserverConfig& config, protocol::CommitteePtr genesis_
       create_client_(std::move(create_client)),
       segment_reader_(genesis_committee_, archive.get_results(), std::move(segment_archives), pool),
       committee_(genesis_committee_),
-      last_errors_(upstreams_.size()) {}
+      last_errors_(upstreams_.size()),
+      max_request_duration_(config.upstream_timeout) {}
 
-api::ApiClient& Follower::get_upstream() {
-  api::ApiClient& upstream = upstreams_[upstream_index_];
-  return uses_short_timeout_ ? get_short_timeout_client(upstream.get_url()) : upstream;
-}
-
-api::ApiClient& Follower::get_short_timeout_client(const std::string& url) {
-  if (!witness_clients_.contains(url)) witness_clients_.emplace(url, create_client_(url));
-  return witness_clients_.at(url);
+api::ApiClient& Follower::apply_timeouts(api::ApiClient& client, bool is_short) const {
+  client.set_timeouts(config_.upstream_timeout / (is_short ? short_timeout_divisor : 1), max_request_duration_);
+  return client;
 }
 
 Follower::Attempt<> Follower::fetch_epoch_proofs() {
@@ -93,8 +92,31 @@ Follower::Attempt<protocol::CommitteePtr> Follower::get_committee(Epoch epoch) {
   return committee_;
 }
 
+Follower::Attempt<> Follower::check_certificate(const protocol::ResultCertificate& certificate) {
+  const protocol::CommitteePtr committee = TUVALO_TRY(get_committee(certificate.header.epoch));
+  const Result<> signatures =
+      checker_.check(*committee, certificate.get_statement(), certificate.signatures, protocol::Threshold::one_honest);
+  if (signatures) return {};
+  return make_error("the certificate of height {} is invalid: {}", certificate.header.height,
+                    signatures.error().message);
+}
+
 Follower::Attempt<std::vector<VerifiedResult>> Follower::fetch_results(Height first, uint64_t count) {
-  Result<std::vector<api::PublishedResult>> fetched = get_upstream().get_results(first, count);
+  const auto check = [this](const protocol::ResultCertificate& certificate) -> Result<> {
+    if (const Attempt<> checked = check_certificate(certificate); !checked)
+      return make_error("{}", checked.error().message);
+    return {};
+  };
+  Result<std::vector<api::PublishedResult>> fetched = get_upstream().get_results(first, count, true, check);
+  // While the index is rebuilt, this archive may hold the only copy.
+  const bool is_lacking = fetched ? fetched->empty() : get_upstream().is_height_pruned();
+  std::vector<api::PublishedResult> own_results;
+  while (is_lacking && first > archive_.get_progress().last_block->height && own_results.size() < count) {
+    auto stored = api::read_published_result(archive_.get_results(), first + own_results.size());
+    if (!stored) break;
+    own_results.push_back(std::move(*stored));
+  }
+  if (!own_results.empty()) fetched = std::move(own_results);
   // The results of a later protocol version may not decode, but its epoch proof does.
   if (!fetched && !uses_short_timeout_ && get_upstream().get_tip().finalized_height >= first) {
     const auto next = get_committee(committee_->get_epoch() + 1);
@@ -104,24 +126,11 @@ Follower::Attempt<std::vector<VerifiedResult>> Follower::fetch_results(Height fi
   std::vector<api::PublishedResult> results = TUVALO_TRY(std::move(fetched));
   ages_.add_report(get_upstream().get_tip(), poll_time_, archive_.get_progress().last_block->height);
   upstream_height_ = get_upstream().get_tip().finalized_height;
-  // While the index is rebuilt, this archive may hold the only copy.
-  for (const bool is_lacking = results.empty() && first > archive_.get_progress().last_block->height;
-       is_lacking && results.size() < count;) {
-    auto stored = api::read_published_result(archive_.get_results(), first + results.size());
-    if (!stored) break;
-    results.push_back(std::move(*stored));
-  }
   std::vector<VerifiedResult> verified;
   uint64_t order_count = 0;
   for (api::PublishedResult& result : results) {
     const protocol::ResultCertificate& certificate = result.certificate;
-    const protocol::CommitteePtr committee = TUVALO_TRY(get_committee(certificate.header.epoch));
-    const Result<> signatures = checker_.check(*committee, certificate.get_statement(), certificate.signatures,
-                                               protocol::Threshold::one_honest);
-    if (!signatures) {
-      return make_error("the certificate of height {} is invalid: {}", certificate.header.height,
-                        signatures.error().message);
-    }
+    TUVALO_TRY(check_certificate(certificate));
     crypto::MerkleTree output_tree = api::build_output_tree(result.outputs);
     TUVALO_TRY(api::check_published_result(result, output_tree));
     order_count += certificate.header.order_count;
@@ -144,18 +153,17 @@ Follower::Attempt<std::vector<VerifiedResult>> Follower::read_archived_results(H
 }
 
 // Returns no blocks if they are pruned. An upstream that has them becomes the current one.
-Follower::Attempt<std::deque<protocol::FullBlock>> Follower::fetch_bodies(Height first, uint64_t count,
-                                                                          bool may_ask_others) {
-  auto reply = get_upstream().get_full_blocks(first, count);
+Follower::Attempt<std::deque<protocol::FullBlock>> Follower::fetch_bodies(Height first, const BodyQueue& queue) {
+  const uint64_t count = (queue.end_height - first).value;
+  auto reply = get_upstream().get_full_blocks(first, count, queue.max_block_bytes);
   // Bodies that are damaged on every upstream that answers must not stop the observer.
   if (!reply && (failure_count_ < 2 * upstreams_.size() || config_.verifies_proofs))
     return tl::unexpected(reply.error());
   if (!reply) failure_count_ = 0;
   std::vector<protocol::FullBlock> bodies = std::move(reply).value_or(std::vector<protocol::FullBlock>());
-  for (size_t offset = 1; may_ask_others && bodies.empty() && offset < upstreams_.size(); ++offset) {
+  for (size_t offset = 1; queue.may_ask_others && bodies.empty() && offset < upstreams_.size(); ++offset) {
     const size_t index = (upstream_index_ + offset) % upstreams_.size();
-    auto fetched = (uses_short_timeout_ ? get_short_timeout_client(upstreams_[index].get_url()) : upstreams_[index])
-                       .get_full_blocks(first, count);
+    auto fetched = get_upstream(index).get_full_blocks(first, count, queue.max_block_bytes);
     if (!fetched) record_failure(index, fetched.error().message);
     if (fetched) bodies = std::move(*fetched);
     if (!bodies.empty()) upstream_index_ = index;
@@ -165,14 +173,18 @@ Follower::Attempt<std::deque<protocol::FullBlock>> Follower::fetch_bodies(Height
 
 void Follower::fetch_witnesses(std::deque<protocol::FullBlock>& bodies) {
   std::vector<api::ApiClient*> sources{&get_upstream()};
+  // Each witness has other holders, so the short timeout applies until every upstream has failed.
+  const bool is_short = failure_count_ < upstreams_.size();
   for (api::ApiClient& upstream : upstreams_) {
-    if (&upstream != &upstreams_[upstream_index_])
-      sources.push_back(create_client_ ? &get_short_timeout_client(upstream.get_url()) : &upstream);
+    if (&upstream != &upstreams_[upstream_index_]) sources.push_back(&apply_timeouts(upstream, is_short));
   }
   for (const protocol::ValidatorInfo& validator : committee_->get_validators()) {
     const std::string url = "http://" + validator.addresses.http;
-    if (create_client_ && config_.verifies_proofs && std::ranges::count(upstreams_, url, &api::ApiClient::get_url) == 0)
-      sources.push_back(&get_short_timeout_client(url));
+    if (!create_client_ || !config_.verifies_proofs ||
+        std::ranges::count(upstreams_, url, &api::ApiClient::get_url) > 0)
+      continue;
+    if (!witness_clients_.contains(url)) witness_clients_.emplace(url, create_client_(url));
+    sources.push_back(&apply_timeouts(witness_clients_.at(url), is_short));
   }
   counters_.upstream_error_count += witness_collector_.complete_blocks(poll_time_, bodies, sources);
 }
@@ -272,7 +284,7 @@ Follower::Attempt<std::optional<protocol::FullBlock>> Follower::load_body(BodyQu
     // The index is being rebuilt, or a crash came before its commit.
     if (queue.is_deferred || archive_.get_results().get_heights(storage::ResultPart::block).contains(height.value))
       return protocol::FullBlock{};
-    queue.bodies = TUVALO_TRY(fetch_bodies(height, (queue.end_height - height).value, queue.may_ask_others));
+    queue.bodies = TUVALO_TRY(fetch_bodies(height, queue));
     queue.may_ask_others &= !queue.bodies.empty();
     if (queue.bodies.empty() && config_.verifies_proofs)
       return make_error("verify_proofs needs the bodies of height {}, which no upstream has supplied", height);
@@ -307,6 +319,12 @@ Follower::Attempt<size_t> Follower::fetch_next_heights() {
   if (results.empty()) results = TUVALO_TRY(fetch_results(first, max_heights_per_poll));
   if (results.empty()) return 0;
   BodyQueue queue{.end_height = first + results.size(), .is_deferred = is_reading_archive_ && !config_.verifies_proofs};
+  const protocol::Block* previous = parent.get();
+  for (const auto& [result, output_tree] : results) {
+    const size_t byte_count = api::compute_max_body_bytes(result.certificate.header, *result.block,
+                                                          *std::exchange(previous, result.block.get()));
+    queue.max_block_bytes = std::max(queue.max_block_bytes, byte_count);
+  }
   auto next_body = load_body(queue, results[0].result, *parent);
   for (size_t index = 0; index < results.size(); ++index) {
     const api::PublishedResult& result = results[index].result;
@@ -390,13 +408,37 @@ Duration Follower::replace_failed_upstream(const std::string& message) {
   select_next_upstream(poll_time_);
   if (++failure_count_ < upstreams_.size()) return uses_short_timeout_ ? 0ms : retry_interval;
   long_timeout_end_time_ = poll_time_ + long_timeout_duration;
+  if (uses_short_timeout_) return retry_interval;
   // With no upstream known to be ahead, an old block means a halt.
   const Height height = archive_.get_progress().last_block->height;
   counters_.is_caught_up = height > Height(0) && upstream_height_ <= height + max_live_lag_blocks;
   return retry_interval;
 }
 
+void Follower::review_last_poll(Instant now) {
+  if (!poll_delay_) return;
+  const Duration duration = now - poll_time_ - *poll_delay_;
+  if (!polled_height_count_) {
+    if (duration >= max_request_duration_)
+      max_request_duration_ =
+          std::min(2 * max_request_duration_, max_request_duration_factor * config_.upstream_timeout);
+    return;
+  }
+  if (duration < max_request_duration_ / 4)
+    max_request_duration_ = std::max(max_request_duration_ / 2, config_.upstream_timeout);
+  // An upstream that supplies heights more slowly than the chain makes them would keep the observer behind for ever.
+  const Duration chain_duration = *polled_height_count_ * config_.genesis.block_interval_ms * Duration(1ms);
+  if (*polled_height_count_ > 0 && duration > chain_duration + config_.upstream_timeout / 2) select_next_upstream(now);
+}
+
 Result<Duration> Follower::poll_upstream(Instant now) {
+  review_last_poll(now);
+  polled_height_count_.reset();
+  poll_delay_ = TUVALO_TRY(run_poll(now));
+  return *poll_delay_;
+}
+
+Result<Duration> Follower::run_poll(Instant now) {
   // An archive that times out takes a fifth of the follower's time at most.
   if (std::exchange(has_archive_miss_, false))
     archive_retry_time_ = now + std::max(archive_retry_interval, 4 * (now - poll_time_));
@@ -413,9 +455,11 @@ Result<Duration> Follower::poll_upstream(Instant now) {
   if (!height_count) {
     const Failure& failure = height_count.error();
     if (failure.is_fatal) return make_error("{}", failure.message);
+    counters_.is_upstream_ahead = false;
     return replace_failed_upstream(failure.message);
   }
   failure_count_ = 0;
+  polled_height_count_ = *height_count;
   const Height height = archive_.get_progress().last_block->height;
   counters_.is_caught_up =
       !is_reading_archive_ && height > Height(0) && upstream_height <= height + max_live_lag_blocks;
@@ -423,6 +467,7 @@ Result<Duration> Follower::poll_upstream(Instant now) {
   if (*height_count > 0) last_errors_[upstream_index_].clear();
   // The observer would repeat the age of an upstream that lags or overstates it.
   const bool is_upstream_stale = counters_.is_caught_up && get_upstream().get_tip().age_ms > get_stall_age_ms();
+  counters_.is_upstream_ahead = *height_count > 0 && !is_upstream_stale && upstream_height > height;
   if (*height_count > 0 && !is_upstream_stale) {
     last_progress_time_ = now;
   } else if (now - last_progress_time_ > max_upstream_idle_time) {

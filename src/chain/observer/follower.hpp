@@ -17,6 +17,8 @@ namespace tuvalo::observer {
 
 struct FollowerCounters {
   std::atomic<bool> is_caught_up = false;
+  // The last poll stored heights, and its upstream had a later and recent one, so the chain has not halted.
+  std::atomic<bool> is_upstream_ahead = false;
   std::atomic<uint64_t> order_count = 0;
   std::atomic<uint64_t> output_count = 0;
   std::atomic<uint64_t> verified_proof_count = 0;
@@ -34,8 +36,8 @@ class Follower {
  public:
   using ClientFactory = std::function<api::ApiClient(const std::string& url)>;
 
-  // `upstreams` is not empty. The referenced arguments outlive the Follower. `create_client` makes clients with a
-  // short timeout, for the newest blocks and for other nodes' witnesses. Without it, only `upstreams` are used.
+  // `upstreams` is not empty. The referenced arguments outlive the Follower. `create_client` makes clients for the
+  // witnesses of other validators. Without it, only `upstreams` are used.
   Follower(const ObserverConfig& config, protocol::CommitteePtr genesis_committee,
            std::vector<api::ApiClient> upstreams, Archive& archive, WorkerPool& pool, ClientFactory create_client = {},
            std::vector<segments::SegmentArchive> segment_archives = {});
@@ -67,12 +69,16 @@ class Follower {
   struct BodyQueue {
     protocol::Height end_height;
     std::deque<protocol::FullBlock> bodies{};
+    size_t max_block_bytes = 0;
     bool may_ask_others = true;
     bool is_deferred = false;  // the repairer fetches the bodies later
   };
 
-  api::ApiClient& get_upstream();
-  api::ApiClient& get_short_timeout_client(const std::string& url);
+  api::ApiClient& get_upstream() { return get_upstream(upstream_index_); }
+  api::ApiClient& get_upstream(size_t index) { return apply_timeouts(upstreams_[index], uses_short_timeout_); }
+  api::ApiClient& apply_timeouts(api::ApiClient& client, bool is_short) const;
+  void review_last_poll(Instant now);
+  Attempt<> check_certificate(const protocol::ResultCertificate& certificate);
   void record_failure(size_t upstream_index, const std::string& message);
   Duration replace_failed_upstream(const std::string& message);
   void select_next_upstream(Instant now);
@@ -82,7 +88,7 @@ class Follower {
   Attempt<std::vector<VerifiedResult>> fetch_results(protocol::Height first, uint64_t count);
   // Returns no results if no archive has the height `first`, and then asks none again for a second or more.
   Attempt<std::vector<VerifiedResult>> read_archived_results(protocol::Height first, uint64_t count);
-  Attempt<std::deque<protocol::FullBlock>> fetch_bodies(protocol::Height first, uint64_t count, bool may_ask_others);
+  Attempt<std::deque<protocol::FullBlock>> fetch_bodies(protocol::Height first, const BodyQueue& queue);
   void fetch_witnesses(std::deque<protocol::FullBlock>& bodies);
   // Whether to ask again for the witnesses that the first body lacks, whose holders may not have stored it yet.
   bool should_await_witnesses(const BodyQueue& queue);
@@ -99,6 +105,7 @@ class Follower {
   Attempt<size_t> fetch_next_heights();
   Attempt<bool> has_quorum(const protocol::ResultCertificate& certificate);
   Attempt<> repair_archive();
+  Result<Duration> run_poll(Instant now);
 
   const ObserverConfig& config_;
   const protocol::CommitteePtr genesis_committee_;
@@ -112,7 +119,7 @@ class Follower {
   bool is_reading_archive_ = false;  // in this poll
   Instant checkpoint_deadline_ = Instant::max();
 
-  std::map<std::string, api::ApiClient> witness_clients_;  // by URL, with the short timeout
+  std::map<std::string, api::ApiClient> witness_clients_;  // by URL
   WitnessCollector witness_collector_;
   Instant poll_time_;
   // Heights up to this one were final when the current wait for witnesses began.
@@ -126,8 +133,13 @@ class Follower {
   size_t failure_count_ = 0;              // since the last successful poll
   bool uses_short_timeout_ = false;       // in this poll
   Instant long_timeout_end_time_{};
-  protocol::Height upstream_height_;  // the last one reported
-  protocol::Height repair_height_;    // where the search for damage continues
+  // Of one request. It doubles after a poll that took longer and failed, so a link of any speed gets its time, and an
+  // upstream that drips bytes is replaced first.
+  Duration max_request_duration_;
+  std::optional<size_t> polled_height_count_;  // empty after a failure, and before the first poll
+  std::optional<Duration> poll_delay_;         // that the last poll returned
+  protocol::Height upstream_height_;           // the last one reported
+  protocol::Height repair_height_;             // where the search for damage continues
   Instant last_progress_time_{};
   Instant last_sync_time_{};
   // A withdrawal proof needs a quorum's signatures, which an upstream may gather after it first serves the result.

@@ -186,6 +186,19 @@ TEST_F(FollowerTest, RepairsDamagedResultsAndRebuildsADeletedIndex) {
   expect_same_data(observer);
 }
 
+TEST_F(FollowerTest, RebuildsItsIndexFromItsOwnResultsOnceTheUpstreamsHavePrunedThem) {
+  bool is_pruned = false;
+  const auto prune = [&](const net::HttpRequest&, net::HttpResponse& response) {
+    if (is_pruned) response.status = api::pruned_status;
+  };
+  TestObserver observer(chain.genesis, {connect_directly(chain.api, "http://test", prune)});
+  observer.poll_upstream();
+  is_pruned = true;
+  observer.restart([&] { std::filesystem::remove_all(observer.config.data_directory / "index"); });
+  observer.poll_upstream();
+  expect_same_data(observer);
+}
+
 api::ApiClient connect_with_header(const ServedChain& chain, const std::string& name, const std::string& value) {
   return connect_directly(chain.api, "http://test", [=](const net::HttpRequest&, net::HttpResponse& response) {
     response.headers.emplace(response.headers.begin(), name, value);
@@ -214,6 +227,14 @@ TEST_F(FollowerTest, LeavesAnUpstreamThatServesNewBlocksAsStale) {
     observer.poll_upstream(1);
   }
   EXPECT_EQ(observer.follower->get_ages().find_time_before_finality(chain.get_height()), Instant(2s) - 7ms);
+}
+
+TEST_F(FollowerTest, AnUpstreamIsAheadOnlyWhileItSuppliesHeights) {
+  TestObserver observer(chain.genesis, {connect_with_header(chain, "X-Finalized-Height", "25")});
+  observer.poll_upstream(1);
+  EXPECT_TRUE(observer.follower->get_counters().is_upstream_ahead);
+  observer.poll_upstream(1);
+  EXPECT_FALSE(observer.follower->get_counters().is_upstream_ahead);
 }
 
 TEST_F(FollowerTest, GathersAQuorumForWithdrawals) {

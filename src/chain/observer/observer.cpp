@@ -34,10 +34,11 @@ prometheus::MetricFamily make_metric(std::string_view name, std::string help, do
   return {fmt::format("tuvalo_{}", name), std::move(help), type, {metric}};
 }
 
-std::vector<api::ApiClient> create_upstream_clients(const ObserverConfig& config) {
+std::vector<api::ApiClient> create_upstream_clients(const ObserverConfig& config,
+                                                    const Follower::ClientFactory& create_client) {
   std::vector<api::ApiClient> upstreams;
   upstreams.reserve(config.upstream_urls.size());
-  for (const std::string& url : config.upstream_urls) upstreams.emplace_back(url, config.upstream_timeout);
+  for (const std::string& url : config.upstream_urls) upstreams.push_back(create_client(url));
   return upstreams;
 }
 
@@ -111,18 +112,17 @@ Result<std::unique_ptr<Observer>> Observer::start(ObserverConfig config, net::Ru
   const size_t thread_count = self.config_.thread_count;
   WorkerPool& request_pool = runtime.create_pool("requests", thread_count, net::Priority::normal);
   WorkerPool& follower_pool = runtime.create_pool("following", thread_count, net::Priority::normal);
-  // Every block waits for these clients, and each witness has other holders, so their timeout is short.
   const auto create_client = [&self](const std::string& url) {
-    return api::ApiClient(url, self.config_.upstream_timeout / 6);
+    return api::ApiClient(url, self.config_.upstream_timeout, [&self] { return self.is_stopping_.load(); });
   };
-  self.follower_.emplace(self.config_, committee, create_upstream_clients(self.config_), *self.archive_, follower_pool,
-                         create_client, segments::open_archives(self.config_.archives));
+  self.follower_.emplace(self.config_, committee, create_upstream_clients(self.config_, create_client), *self.archive_,
+                         follower_pool, create_client, segments::open_archives(self.config_.archives));
   if (!self.config_.archives.empty() && self.config_.start_height == Height(1)) {
     self.early_history_.emplace(committee, *self.archive_, segments::open_archives(self.config_.archives),
                                 create_upstream_clients(self.config_),
                                 runtime.create_pool("backfilling", thread_count, net::Priority::normal));
   }
-  self.repairer_.emplace(self.config_, create_upstream_clients(self.config_), *self.archive_,
+  self.repairer_.emplace(self.config_, create_upstream_clients(self.config_, create_client), *self.archive_,
                          self.follower_->get_counters());
   self.follower_->on_incomplete_height = std::bind_front(&Repairer::add_incomplete_height, &*self.repairer_);
   const api::PublicApiSources sources{self.config_.genesis, self.archive_->get_results(), self.archive_->get_log(),
@@ -218,7 +218,8 @@ api::ChainTip Observer::get_tip() const {
 
 net::HttpResponse Observer::get_status(bool is_health_check) const {
   const protocol::BlockPtr block = archive_->get_progress().last_block;
-  const bool is_stalled = get_tip().age_ms > follower_->get_stall_age_ms();
+  const bool is_stalled =
+      get_tip().age_ms > follower_->get_stall_age_ms() && !follower_->get_counters().is_upstream_ahead;
   const std::string_view state = !follower_->get_counters().is_caught_up ? "catching_up"
                                  : is_stalled                            ? "stalled"
                                                                          : "live";
@@ -285,6 +286,7 @@ Result<> run_observer(const ObserverConfig& config) {
   }));
   spdlog::info("the observer listens on {}", net::to_string(observer->get_address()));
   shutdown.wait();
+  observer->cancel_requests();
   runtime.stop();
   return result;
 }

@@ -24,6 +24,8 @@ class Observer {
                                                                std::function<void(Error)> on_failure);
 
   const net::Address& get_address() const { return server_->get_address(); }
+  // Ends the replies that are arriving from upstreams, so that the runtime stops soon. Thread-safe.
+  void cancel_requests() { is_stopping_ = true; }
 
  private:
   Observer(ObserverConfig config, net::Runtime& runtime, std::function<void(Error)> on_failure);
@@ -46,6 +48,7 @@ class Observer {
   WorkerPool& segment_pool_;
   std::atomic<size_t> pending_segment_count_ = 0;
   std::function<void(Error)> on_failure_;
+  std::atomic<bool> is_stopping_ = false;
   std::once_flag failure_flag_;
   std::unique_ptr<Archive> archive_;
   api::FinalityTimeFile finality_time_file_{storage::get_posix_file_system(), config_.data_directory,

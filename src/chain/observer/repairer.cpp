@@ -172,7 +172,8 @@ void Repairer::record_failure(Source& source, const Error& error) {
 Result<> Repairer::fetch_lacking(Source& source, FullBlock& block, const protocol::ResultHeader& header,
                                  const protocol::Block& parent) {
   if (!has_bodies(block, header)) {
-    std::vector<FullBlock> fetched = TUVALO_TRY(source.client.get_full_blocks(header.height, 1));
+    std::vector<FullBlock> fetched = TUVALO_TRY(
+        source.client.get_full_blocks(header.height, 1, api::compute_max_body_bytes(header, *block.block, parent)));
     if (fetched.empty()) return {};
     TUVALO_TRY(check_bodies(fetched.front(), header, parent));
     block = std::move(fetched.front());

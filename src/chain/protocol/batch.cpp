@@ -45,6 +45,13 @@ void check_batch(const Batch& batch, Decoder& decoder) {
   }
 }
 
+// The count is checked first, because an empty record takes six times the memory of its encoding.
+void read_records(Decoder& decoder, std::vector<Bytes>& records) {
+  if (Decoder(decoder.get_remaining()).read<uint32_t>() > max_batch_record_count)
+    return decoder.fail("a batch exceeds the size limits");
+  decoder.read(records);
+}
+
 // Reads a layout and the bytes that `pad_items` expands with it.
 template <class Item>
 std::vector<Item> read_unpadded(Decoder& decoder, crypto::PaddingLayoutPtr& layout,
@@ -130,9 +137,13 @@ void BatchBody::encode_to(Encoder& encoder) const {
 void BatchBody::decode_from(Decoder& decoder) {
   *this = {};
   const auto marker = Decoder(decoder.get_remaining()).read<uint32_t>();
-  if (marker != single_orders_marker && marker != bundles_marker) return decoder.read(envelopes, records);
+  if (marker != single_orders_marker && marker != bundles_marker) {
+    decoder.read(envelopes);
+    return read_records(decoder, records);
+  }
   orders.entries.has_bundles = decoder.read<uint32_t>() == bundles_marker;
-  decoder.read(orders.entries, records);
+  decoder.read(orders.entries);
+  read_records(decoder, records);
   if (!has_entries()) decoder.fail("a batch announces entries and has none");
 }
 

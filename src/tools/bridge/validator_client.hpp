@@ -21,7 +21,7 @@ class ValidatorClient {
 
  private:
   ValidatorClient(const std::string& url, const std::string& token)
-      : client_(url), headers_{{"Authorization", "Bearer " + token}} {}
+      : client_(url, {.max_body_bytes = size_t{64} << 20}), headers_{{"Authorization", "Bearer " + token}} {}
 
   net::HttpClient client_;
   net::HttpFields headers_;

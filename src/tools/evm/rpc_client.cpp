@@ -83,7 +83,7 @@ json::value select_block(const Word& hash) { return json::object{{"blockHash", f
 
 RpcClient::RpcClient(const net::Url& url, Duration timeout)
     : client_(fmt::format("{}://{}", url.is_https ? "https" : "http", net::to_string(url.address)),
-              {.timeout = timeout}),
+              {.timeout = timeout, .max_body_bytes = size_t{32} << 20}),
       target_(url.target.empty() ? "/" : url.target) {}
 
 std::string RpcClient::remove_credentials(std::string text) const {

@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "api/api_client.hpp"
 #include "audit/audit.hpp"
 #include "devnet/funding.hpp"
 #include "load/upgrade_model.hpp"
@@ -20,7 +21,8 @@ constexpr size_t connections_per_node = 6;
 class NodeConnections {
  public:
   NodeConnections(const std::string& url, Duration timeout) : timeout_(timeout) {
-    for (Connection& connection : connections_) connection.client.emplace(url, net::HttpClientOptions{timeout});
+    for (Connection& connection : connections_)
+      connection.client.emplace(url, net::HttpClientOptions{timeout, api::max_reply_bytes});
   }
 
   std::optional<std::string> fetch_body(const std::string& target) {

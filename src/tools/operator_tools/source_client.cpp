@@ -22,7 +22,7 @@ SourceClient::SourceClient(const PriceSource& source, Duration timeout, RequestB
     : source_(source),
       rate_limit_(rate_limit),
       failure_backoff_(clock),
-      client_(source.get_origin(), {timeout, max_source_body_bytes}) {}
+      client_(source.get_origin(), {timeout, max_source_body_bytes, timeout}) {}
 
 void SourceClient::start_request() {
   if (rate_limit_.get_remaining_delay() > 0s || failure_backoff_.get_remaining_delay() > 0s) return;

@@ -53,7 +53,8 @@ Result<> fetch_epoch_proofs(Validator& validator, api::ApiClient& client) {
 // Reads from the node at `bootstrap_url` what the validator's peers cannot supply.
 class Bootstrapper {
  public:
-  explicit Bootstrapper(const std::string& url) : url_(url), client_(url, bootstrap_timeout) {}
+  Bootstrapper(const std::string& url, net::ShutdownSignal& shutdown)
+      : url_(url), client_(url, bootstrap_timeout, [&shutdown] { return shutdown.wait_for({}); }) {}
 
   void poll(Validator& validator, const ValidatorStatus& status) {
     if (status.state != protocol::ChainState::live) return log_failure(fetch_epoch_proofs(validator, client_));
@@ -80,13 +81,16 @@ class Bootstrapper {
 // A validator connects only to the keys that it knows, so it reads the epoch proofs that name later keys over HTTP.
 void bootstrap_until_shutdown(Validator& validator, const std::optional<std::string>& url,
                               net::ShutdownSignal& shutdown) {
-  std::optional<Bootstrapper> bootstrapper(url);
+  std::optional<Bootstrapper> bootstrapper;
+  if (url) bootstrapper.emplace(*url, shutdown);
   while (!shutdown.wait_for(bootstrap_interval)) {
     const ValidatorStatus status = validator.get_status();
     if (bootstrapper) bootstrapper->poll(validator, status);
     for (const std::string& address : validator.take_epoch_proof_sources()) {
       if (status.state == protocol::ChainState::live || shutdown.wait_for({})) break;
-      api::ApiClient client("http://" + address, bootstrap_timeout);
+      api::ApiClient client("http://" + address);
+      // Other members come next, so one that drips bytes gets no more time.
+      client.set_timeouts(bootstrap_timeout, 2 * bootstrap_timeout);
       if (const Result<> fetched = fetch_epoch_proofs(validator, client); !fetched)
         spdlog::debug("cannot read epoch proofs from {}: {}", address, fetched.error().message);
     }
