@@ -51,7 +51,7 @@ set_property(SOURCE processor_time.cpp PROPERTY COMPILE_DEFINITIONS TUVALO_VERIF
                                                 TUVALO_APPLY_BLOCK_SYMBOL="${apply_block}"
                                                 TUVALO_FOLLOW_BLOCK_SYMBOL="${follow_block}")
 target_sources(sim_test PRIVATE checker_test.cpp dead_leaders_test.cpp path_misuse_test.cpp priority_test.cpp
-                                stalled_disk_test.cpp)
+                                slow_link_test.cpp stalled_disk_test.cpp)
 target_sources(sim_test PRIVATE known_limits_test.cpp)
 gtest_discover_tests(sim_test DISCOVERY_MODE PRE_TEST TEST_PREFIX sim. PROPERTIES TIMEOUT 900)
 # K21 fails the excluded test on a few seeds (journal/bugs/t7-link-tests.md).

@@ -34,9 +34,15 @@ void Endpoint::transmit(net::SharedFrame frame) {
   auto on_sent = [weak = peer_, frame = std::move(frame)] {
     if (const std::shared_ptr<Endpoint> peer = weak.lock()) peer->receive(frame);
   };
-  const auto uplink = fabric_.uplinks_.find(identity_.socket.host);
-  if (uplink == fabric_.uplinks_.end()) return on_sent();
-  uplink->second.send(this, byte_count, std::move(on_sent));
+  Uplink* link = fabric_.find_bottleneck(identity_.socket.host, identity_.peer_host);
+  if (link == nullptr) return on_sent();
+  link->send(this, byte_count, std::move(on_sent));
+}
+
+size_t Endpoint::get_partial_frame_bytes() const {
+  const Uplink* link = fabric_.find_bottleneck(identity_.peer_host, identity_.socket.host);
+  if (link == nullptr || !arrivals_.empty() || fabric_.is_cut(identity_.peer_host, identity_.socket.host)) return 0;
+  return link->get_partial_frame_bytes(peer_.lock().get());
 }
 
 size_t Endpoint::get_queued_bytes() const {

@@ -32,6 +32,7 @@ class Endpoint final : public net::Connection, public std::enable_shared_from_th
   void send(net::SharedFrame frame) override;
   void send(ByteView frame) override { send(std::make_shared<const Bytes>(frame.begin(), frame.end())); }
   size_t get_queued_bytes() const override;
+  size_t get_partial_frame_bytes() const override;
   void set_limits(const net::ConnectionLimits& limits) override { limits_ = limits; }
   void pause_reading() override { is_paused_ = true; }
   void resume_reading() override;

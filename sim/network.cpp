@@ -30,6 +30,12 @@ struct Fabric::Attempt {
   Instant deadline;
 };
 
+Uplink* Fabric::find_bottleneck(HostId sender, HostId receiver) {
+  if (const auto found = uplinks_.find(sender); found != uplinks_.end()) return &found->second;
+  const auto found = downlinks_.find(receiver);
+  return found != downlinks_.end() ? &found->second : nullptr;
+}
+
 Duration Fabric::draw_delay(HostId sender, HostId receiver) {
   const HostConditions& from = conditions_[sender];
   const HostConditions& to = conditions_[receiver];

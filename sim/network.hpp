@@ -42,6 +42,10 @@ class Fabric {
   void limit_bandwidth(HostId host, uint64_t bytes_per_second) {
     uplinks_.try_emplace(host, scheduler_, bytes_per_second);
   }
+  // Limits all that `host` receives from hosts without a limit of their own. A later call changes the rate.
+  void limit_inbound_bandwidth(HostId host, uint64_t bytes_per_second) {
+    downlinks_.try_emplace(host, scheduler_, bytes_per_second).first->second.set_rate(bytes_per_second);
+  }
   // Holds back what `sender` sends to `receiver`.
   void cut_link(HostId sender, HostId receiver) { cut_links_.emplace(sender, receiver); }
   void heal_links() { cut_links_.clear(); }
@@ -61,6 +65,8 @@ class Fabric {
   struct Attempt;
 
   bool is_cut(HostId sender, HostId receiver) const { return cut_links_.contains({sender, receiver}); }
+  // Null if the bandwidth is unlimited.
+  Uplink* find_bottleneck(HostId sender, HostId receiver);
   Duration draw_delay(HostId sender, HostId receiver);
   std::shared_ptr<Server> find_server(HostId client, const net::Address& address);
   void try_connect(const std::shared_ptr<Attempt>& attempt);
@@ -72,6 +78,7 @@ class Fabric {
   FrameObserver observer_;
   std::map<HostId, HostConditions> conditions_;
   std::map<HostId, Uplink> uplinks_;
+  std::map<HostId, Uplink> downlinks_;
   std::set<std::pair<HostId, HostId>> cut_links_;
   std::set<std::pair<HostId, HostId>> hidden_links_;
   std::vector<std::weak_ptr<Server>> servers_;

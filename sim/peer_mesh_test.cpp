@@ -214,6 +214,34 @@ TEST_F(PeerMeshTest, TheSilenceTimeoutAllowsForALongRoundTrip) {
   EXPECT_EQ(greeting_count, 0);
 }
 
+TEST_F(PeerMeshTest, AConnectionLastsWhileAFrameTakesLongerThanTheSilenceTimeout) {
+  fabric.limit_inbound_bandwidth(1, 50'000);
+  meshes.front().send(std::array<protocol::ValidatorIndex, 1>{1}, std::make_shared<const Bytes>(1'000'000), false);
+  EXPECT_FALSE(scheduler.run_until([&] { return !is_fully_connected(); }, 25s));
+  EXPECT_EQ(received_count, 1);
+}
+
+TEST_F(PeerMeshTest, ADialThatWaitedForAPartitionDoesNotLengthenTheSilenceTimeout) {
+  start_epoch({});
+  scheduler.run_for(100ms);
+  // Host 0 learns the address for one attempt only, and the partition holds that up.
+  fabric.cut_link(0, 1);
+  std::vector pair{validators[0], validators[1]};
+  meshes[0].set_peers(pair);
+  ASSERT_TRUE(scheduler.run_until([&] { return meshes[0].get_open_dial_count() > 0; }, 5s));
+  pair[1].addresses = {};
+  meshes[0].set_peers(pair);
+  scheduler.run_for(8s);
+  meshes[0].set_peers({validators[0], validators[1]});
+  meshes[1].set_peers({pair[0], pair[1]});
+  fabric.heal_links();
+  scheduler.run_for(5s);
+  ASSERT_EQ(meshes[0].get_connected_count(), 1);
+
+  fabric.cut_link(1, 0);
+  EXPECT_TRUE(scheduler.run_until([&] { return meshes[0].get_connected_count() == 0; }, 6500ms));
+}
+
 TEST_F(PeerMeshTest, UnansweredDialsSlowDownFurtherOnes) {
   for (HostId host = 1; host < host_count; ++host) fabric.cut_link(host, 0);
   scheduler.run_for(30s);

@@ -8,8 +8,13 @@ void Uplink::send(const net::Connection* connection, size_t byte_count, Task on_
   const bool was_idle = flows_.empty();
   auto flow = std::ranges::find(flows_, connection, &Flow::connection);
   if (flow == flows_.end()) flow = flows_.insert(flow, Flow{connection});
-  flow->frames.push_back({byte_count, std::move(on_sent)});
+  flow->frames.push_back({byte_count, byte_count, std::move(on_sent)});
   if (was_idle) start_turn();
+}
+
+size_t Uplink::get_partial_frame_bytes(const net::Connection* connection) const {
+  const auto flow = std::ranges::find(flows_, connection, &Flow::connection);
+  return flow != flows_.end() ? flow->frames.front().byte_count - flow->frames.front().unsent_byte_count : 0;
 }
 
 void Uplink::start_turn() {

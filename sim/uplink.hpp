@@ -1,4 +1,4 @@
-// The outbound link of a simulated host with limited bandwidth. Its connections take turns, as TCP's do.
+// One direction of a simulated host's link, with limited bandwidth. Its connections take turns, as TCP's do.
 #pragma once
 
 #include <deque>
@@ -15,9 +15,13 @@ class Uplink {
 
   // Runs `on_sent` when the last of the bytes has left, and after those of the connection's earlier calls.
   void send(const net::Connection* connection, size_t byte_count, Task on_sent);
+  void set_rate(uint64_t bytes_per_second) { bytes_per_second_ = bytes_per_second; }
+  // The bytes that have left of the connection's first unfinished frame.
+  size_t get_partial_frame_bytes(const net::Connection* connection) const;
 
  private:
   struct Frame {
+    size_t byte_count = 0;
     size_t unsent_byte_count = 0;
     Task on_sent;
   };

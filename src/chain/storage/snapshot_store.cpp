@@ -15,11 +15,15 @@ using protocol::Height;
 
 constexpr size_t max_complete_count = 2;
 constexpr size_t max_partial_count = 2;
+constexpr size_t max_retained_count = 2;
+constexpr uint64_t retention_commit_count = 6;
 
 struct Snapshot {
   std::set<uint32_t> chunk_indexes;
   bool is_complete = false;
   uint64_t last_write_number = 0;
+  uint64_t retention_end = 0;  // a value of State::commit_count
+  bool is_superseded = false;
 };
 
 std::string get_manifest_name(Height height) { return format_numbered_name(height.value, "-manifest"); }
@@ -39,6 +43,7 @@ struct SnapshotStore::State {
   uint64_t write_count = 0;
   std::mutex map_mutex;  // held to change `snapshots`, and to read it without write_mutex
   std::map<Height, Snapshot> snapshots;
+  uint64_t commit_count = 0;
 
   StorageResult<> load_file(std::string_view name) {
     const size_t separator = name.find('-');
@@ -78,12 +83,25 @@ struct SnapshotStore::State {
     return file_system.sync_directory(directory);
   }
 
+  // Takes the retained snapshots out of `heights`, which descend. The oldest have precedence.
+  void exclude_retained(std::vector<Height>& heights) {
+    const std::lock_guard lock(map_mutex);
+    size_t retained_count = 0;
+    for (size_t index = heights.size(); index-- > 0 && retained_count < max_retained_count;) {
+      Snapshot& snapshot = snapshots.at(heights[index]);
+      if (snapshot.retention_end <= commit_count) continue;
+      snapshot.is_superseded = true;
+      ++retained_count;
+      heights.erase(heights.begin() + static_cast<ptrdiff_t>(index));
+    }
+  }
+
   StorageResult<> remove_superseded() {
     std::vector<Height> superseded;
     std::vector<std::pair<uint64_t, Height>> partial;
     size_t complete_count = 0;
     for (const auto& [height, snapshot] : std::views::reverse(snapshots)) {
-      if (complete_count == max_complete_count) {
+      if (complete_count == max_complete_count || snapshot.is_superseded) {
         superseded.push_back(height);
       } else if (snapshot.is_complete) {
         ++complete_count;
@@ -91,6 +109,7 @@ struct SnapshotStore::State {
         partial.emplace_back(snapshot.last_write_number, height);
       }
     }
+    exclude_retained(superseded);
     std::ranges::sort(partial, std::greater());
     for (size_t rank = max_partial_count; rank < partial.size(); ++rank) superseded.push_back(partial[rank].second);
     for (const Height height : superseded) TUVALO_TRY(remove_snapshot(height));
@@ -118,6 +137,7 @@ StorageResult<> SnapshotStore::put_chunk(Height height, uint32_t index, ByteView
     const std::lock_guard lock(state_->map_mutex);
     Snapshot& snapshot = state_->snapshots[height];
     snapshot.chunk_indexes.insert(index);
+    snapshot.is_superseded = false;
     snapshot.last_write_number = ++state_->write_count;
   }
   return state_->remove_superseded();
@@ -134,6 +154,8 @@ StorageResult<> SnapshotStore::commit(Height height, uint32_t chunk_count, ByteV
   {
     const std::lock_guard lock(state_->map_mutex);
     state_->snapshots[height].is_complete = true;
+    state_->snapshots[height].is_superseded = false;
+    ++state_->commit_count;
   }
   return state_->remove_superseded();
 }
@@ -143,11 +165,17 @@ StorageResult<> SnapshotStore::remove_snapshot(Height height) {
   return state_->remove_snapshot(height);
 }
 
+void SnapshotStore::extend_retention(Height height) {
+  const std::lock_guard lock(state_->map_mutex);
+  if (const auto found = state_->snapshots.find(height); found != state_->snapshots.end() && found->second.is_complete)
+    found->second.retention_end = state_->commit_count + retention_commit_count;
+}
+
 std::vector<Height> SnapshotStore::get_complete_heights() const {
   const std::lock_guard lock(state_->map_mutex);
   std::vector<Height> heights;
   for (const auto& [height, snapshot] : std::views::reverse(state_->snapshots)) {
-    if (snapshot.is_complete) heights.push_back(height);
+    if (snapshot.is_complete && !snapshot.is_superseded) heights.push_back(height);
   }
   return heights;
 }

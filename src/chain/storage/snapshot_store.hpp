@@ -23,6 +23,9 @@ class SnapshotStore {
   // supersedes. Committing again replaces the manifest.
   [[nodiscard]] StorageResult<> commit(protocol::Height height, uint32_t chunk_count, ByteView manifest);
   [[nodiscard]] StorageResult<> remove_snapshot(protocol::Height height);
+  // For a complete snapshot that a peer is downloading. Its files stay readable until six more commits, even if it is
+  // superseded and so no longer among get_complete_heights(). At most two stay in that way, and none after a restart.
+  void extend_retention(protocol::Height height);
 
   // Descending.
   std::vector<protocol::Height> get_complete_heights() const;

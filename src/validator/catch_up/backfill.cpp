@@ -4,9 +4,6 @@ namespace tuvalo::catch_up {
 
 using namespace protocol;
 
-// A gap is skipped when its highest range has made no progress for this long.
-constexpr Duration range_timeout = 15s;
-
 namespace {
 
 bool overlaps(const HistoryGap& left, const HistoryGap& right) {
@@ -38,7 +35,7 @@ bool Backfill::has_unconfirmed_reply(const HistoryGap& gap) const {
 
 void Backfill::request_missing(Instant now, Outbox& outbox) {
   if (is_idle() || is_checking_) return;
-  give_up_at_ = std::min(give_up_at_, now + range_timeout);
+  give_up_at_ = std::min(give_up_at_, now + range_timeout_);
   const HistoryGap gap = gaps_.back();
   const auto is_untried = [&](ValidatorIndex peer, uint64_t /*item*/) {
     return !std::ranges::count(tried_peers_, peer);
@@ -46,10 +43,12 @@ void Backfill::request_missing(Instant now, Outbox& outbox) {
   const bool has_option = std::ranges::any_of(peers_.get_peers(), [&](ValidatorIndex peer) {
     return is_untried(peer, 0) || scheduler_.is_pending({peer, gap.last.value});
   });
+  if (has_option && now >= give_up_at_) range_timeout_ = std::min(2 * range_timeout_, max_range_timeout);
   if (!has_option || now >= give_up_at_) return skip_gap();
 
   const std::array items{gap.last.value};
-  for (const ScheduledRequest request : scheduler_.schedule(items, peers_.get_peers(), is_untried, now)) {
+  for (const ScheduledRequest request :
+       scheduler_.schedule(items, peers_.get_peers(), is_untried, now, peers_.get_links())) {
     tried_peers_.push_back(request.peer);
     outbox.push_back({request.peer, make_request(0)});
   }
@@ -58,9 +57,11 @@ void Backfill::request_missing(Instant now, Outbox& outbox) {
 std::optional<FetchedHistory> Backfill::on_reply(ValidatorIndex peer, const HistoryReply& reply, Instant now,
                                                  Outbox& outbox) {
   const ScheduledRequest request{peer, reply.request.last_height.value};
-  if (!scheduler_.is_pending(request)) return std::nullopt;
   Bytes& encoding = partial_replies_[peer];
-  if (is_checking_ || reply.request != make_request(encoding.size())) return std::nullopt;
+  if (is_idle() || is_checking_ || !scheduler_.is_awaited(request) || reply.request != make_request(encoding.size())) {
+    scheduler_.finish(request, RequestOutcome::succeeded, now);
+    return std::nullopt;
+  }
   const size_t byte_count = encoding.size() + reply.slice.size();
   const bool is_last = byte_count == reply.total_bytes;
   if (reply.total_bytes == 0) {
@@ -77,6 +78,7 @@ std::optional<FetchedHistory> Backfill::on_reply(ValidatorIndex peer, const Hist
   encoding.insert(encoding.end(), reply.slice.begin(), reply.slice.end());
   if (!is_last) {
     scheduler_.record_progress(request, now);
+    give_up_at_ = Instant::max();
     outbox.push_back({peer, make_request(byte_count)});
     return std::nullopt;
   }
@@ -125,12 +127,12 @@ HistoryRequest Backfill::make_request(size_t offset) const {
 
 void Backfill::advance(uint64_t height_count) {
   HeightRange& gap = gaps_.back();
+  scheduler_.cancel_requests(gap.last.value);
   if (gap.first + height_count > gap.last) {
     gaps_.pop_back();
   } else {
     gap.last = gap.last - height_count;
   }
-  scheduler_.forget_requests();
   partial_replies_.clear();
   tried_peers_.clear();
   peers_without_range_.clear();

@@ -59,6 +59,8 @@ class Backfill {
   void on_history_checked(protocol::ValidatorIndex peer, HistoryCheck check, Instant now);
 
  private:
+  static constexpr Duration max_range_timeout = 4min;
+
   HistoryRequest make_request(size_t offset) const;
   void skip_gap();
   void add_lost_gap(HistoryGap gap);
@@ -76,6 +78,8 @@ class Backfill {
   std::vector<protocol::ValidatorIndex> tried_peers_;
   std::map<protocol::ValidatorIndex, protocol::Height> peers_without_range_;  // with their next lower height
   Instant give_up_at_ = Instant::max();
+  // A gap is left to the next pass when its highest range has made no progress for this long. It then doubles.
+  Duration range_timeout_ = 15s;
   bool is_checking_ = false;
 };
 

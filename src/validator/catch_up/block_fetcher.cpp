@@ -24,19 +24,24 @@ void BlockFetcher::request_blocks(std::vector<uint64_t> heights, Epoch min_epoch
   const auto has_block = [&](ValidatorIndex peer, uint64_t height) {
     return peers_.find_status(peer)->stored_height.value >= height && may_ask(peer, Height(height));
   };
-  for (const auto [peer, height] : scheduler_.schedule(needed_heights_, peers_.get_peers(), has_block, now)) {
-    partial_blocks_[{peer, height}] = {};
-    outbox.push_back({peer, BlockRequest{Height(height), 0}});
+  for (const auto [peer, height] :
+       scheduler_.schedule(needed_heights_, peers_.get_peers(), has_block, now, peers_.get_links())) {
+    const size_t batch_count = partial_blocks_[{peer, height}].batches.size();
+    if (batch_count == 0) partial_blocks_[{peer, height}] = {};
+    outbox.push_back({peer, BlockRequest{Height(height), static_cast<uint32_t>(batch_count)}});
   }
   std::erase_if(partial_blocks_,
-                [&](const auto& entry) { return !scheduler_.is_pending({entry.first.first, entry.first.second}); });
+                [&](const auto& entry) { return !scheduler_.is_awaited({entry.first.first, entry.first.second}); });
 }
 
 std::optional<FetchedBlock> BlockFetcher::on_reply(ValidatorIndex peer, BlockReply reply, Instant now, Outbox& outbox) {
   const Height height = reply.request.height;
   const ScheduledRequest request{peer, height.value};
   const auto found = partial_blocks_.find({peer, height.value});
-  if (found == partial_blocks_.end()) return std::nullopt;
+  if (found == partial_blocks_.end()) {
+    scheduler_.finish(request, RequestOutcome::succeeded, now);
+    return std::nullopt;
+  }
   PartialBlock& partial = found->second;
   if (reply.request.received_batch_count != partial.batches.size()) return std::nullopt;
 

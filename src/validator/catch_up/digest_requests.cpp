@@ -10,14 +10,24 @@ using protocol::Hash;
 using protocol::ValidatorIndex;
 
 void DigestRequests::add_item(const Hash& digest) {
-  if (item_numbers_.try_emplace(digest, next_item_number_).second) items_.emplace(next_item_number_++, Item{digest});
+  const auto [entry, is_new] = item_numbers_.try_emplace(digest, next_item_number_);
+  if (is_new) items_.emplace(next_item_number_++, Item{digest});
+  items_.at(entry->second).is_removed = false;
 }
 
 void DigestRequests::remove_item(const Hash& digest) {
   const auto found = item_numbers_.find(digest);
   if (found == item_numbers_.end()) return;
-  scheduler_.cancel_requests(found->second);
-  items_.erase(found->second);
+  const uint64_t number = found->second;
+  scheduler_.cancel_requests(number);
+  if (scheduler_.has_requests(number)) {
+    Item& item = items_.at(number);
+    item.is_removed = true;
+    std::erase_if(item.attempt_counts,
+                  [&](const auto& entry) { return !scheduler_.is_pending({entry.first, number}); });
+    return;
+  }
+  items_.erase(number);
   item_numbers_.erase(found);
 }
 
@@ -56,7 +66,11 @@ DigestRequests::DigestsByPeer DigestRequests::schedule_requests(std::span<const 
   std::erase_if(peers, [&](ValidatorIndex peer) { return !scheduler_.is_usable(peer, now); });
   std::vector<uint64_t> numbers;
   numbers.reserve(items_.size());
-  for (const auto& [number, item] : items_) numbers.push_back(number);
+  std::erase_if(items_, [&](const auto& entry) {
+    const auto& [number, item] = entry;
+    if (!item.is_removed) numbers.push_back(number);
+    return item.is_removed && !scheduler_.has_requests(number) && item_numbers_.erase(item.digest) > 0;
+  });
   std::optional<uint64_t> listed_number;
   std::vector<ValidatorIndex> sources;
   const auto is_source = [&](ValidatorIndex peer, uint64_t number) {
@@ -64,7 +78,7 @@ DigestRequests::DigestsByPeer DigestRequests::schedule_requests(std::span<const 
     return std::ranges::count(sources, peer) > 0;
   };
   DigestsByPeer requests;
-  for (const auto [peer, number] : scheduler_.schedule(numbers, peers, is_source, now)) {
+  for (const auto [peer, number] : scheduler_.schedule(numbers, peers, is_source, now, links_)) {
     Item& item = items_.at(number);
     ++item.attempt_counts[peer];
     ++request_count_;
@@ -79,8 +93,8 @@ bool DigestRequests::was_asked(ValidatorIndex peer, const Hash& digest) const {
 }
 
 void DigestRequests::finish_request(ValidatorIndex peer, const Hash& digest, RequestOutcome outcome, Instant now) {
-  if (const auto found = item_numbers_.find(digest); found != item_numbers_.end())
-    scheduler_.finish({peer, found->second}, outcome, now);
+  const auto found = item_numbers_.find(digest);
+  scheduler_.finish({peer, found != item_numbers_.end() ? found->second : next_item_number_}, outcome, now);
 }
 
 }  // namespace tuvalo::catch_up

@@ -20,7 +20,9 @@ class DigestRequests {
   explicit DigestRequests(RequestLimits limits) : scheduler_(limits) {}
 
   void set_network_delay(Duration delay) { scheduler_.set_network_delay(delay); }
-  // Does nothing if the item is present.
+  LinkMonitor& edit_links() { return links_; }
+  // Does nothing if the item is present. A reply that has been arriving since before its removal is not requested
+  // again.
   void add_item(const protocol::Hash& digest);
   void remove_item(const protocol::Hash& digest);
   bool has_items() const { return !items_.empty(); }
@@ -36,6 +38,7 @@ class DigestRequests {
   struct Item {
     protocol::Hash digest{};
     std::map<protocol::ValidatorIndex, size_t> attempt_counts;
+    bool is_removed = false;  // kept while a request is pending
 
     std::vector<protocol::ValidatorIndex> choose_sources(const SourceTiers& tiers) const;
   };
@@ -45,6 +48,7 @@ class DigestRequests {
                                                      std::vector<protocol::ValidatorIndex>& peers) const;
 
   RequestScheduler scheduler_;
+  LinkMonitor links_;
   std::map<uint64_t, Item> items_;  // by number, so the oldest is first
   boost::unordered_flat_map<protocol::Hash, uint64_t, FixedBytesHash> item_numbers_;
   uint64_t next_item_number_ = 0;

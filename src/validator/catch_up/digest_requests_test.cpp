@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "catch_up/serve_quota.hpp"
+
 namespace tuvalo::catch_up {
 namespace {
 
@@ -31,6 +33,24 @@ TEST_F(DigestRequestsTest, AsksEverySourceOnceBeforeAnyAgainAndStopsOnRemoval) {
   EXPECT_FALSE(requests.was_asked(4, {1}));
   requests.remove_item({1});
   EXPECT_THAT(collect_recipients(1), ElementsAre());
+}
+
+TEST_F(DigestRequestsTest, AnItemThatIsAddedAgainIsNotRequestedFromThePeerThatIsSendingIt) {
+  requests.edit_links().on_partial_frame(now, 3, 250ms);
+  requests.add_item({1});
+  ASSERT_THAT(collect_recipients(1), ElementsAre(3));
+  requests.remove_item({1});
+  requests.add_item({1});
+  EXPECT_TRUE(requests.was_asked(3, {1}));
+  EXPECT_THAT(collect_recipients(2), ElementsAre(1, 2));
+}
+
+TEST(ServeQuotaTest, ALargeReplyIsNotSentTwiceWithinASecond) {
+  ServeQuota quota;
+  EXPECT_TRUE(quota.try_charge_reply(Instant(0ms), 1, {1}, 1 << 20));
+  EXPECT_FALSE(quota.try_charge_reply(Instant(999ms), 1, {1}, 1 << 20));
+  EXPECT_TRUE(quota.try_charge_reply(Instant(999ms), 2, {1}, 1 << 20));
+  EXPECT_TRUE(quota.try_charge_reply(Instant(1s), 1, {1}, 1 << 20));
 }
 
 TEST_F(DigestRequestsTest, APreferredPeerWithoutRoomDelaysNoItem) {

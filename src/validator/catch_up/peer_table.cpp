@@ -15,7 +15,10 @@ void PeerTable::on_status(ValidatorIndex peer, PeerStatus status, Instant now) {
 }
 
 void PeerTable::expire_statuses(Instant now) {
-  if (std::erase_if(reports_, [&](const auto& entry) { return now - entry.second.received_at > status_lifetime; })) {
+  const auto is_expired = [&](const auto& entry) {
+    return now - entry.second.received_at > status_lifetime && !links_.is_frame_slow(entry.first, now);
+  };
+  if (std::erase_if(reports_, is_expired) > 0) {
     std::erase_if(peers_, [&](ValidatorIndex peer) { return !reports_.contains(peer); });
   }
 }

@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "catch_up/link_monitor.hpp"
 #include "catch_up/messages.hpp"
 #include "util/time.hpp"
 
@@ -15,7 +16,11 @@ class PeerTable {
 
   // A report replaces the peer's last one, whether it is higher or lower.
   void on_status(protocol::ValidatorIndex peer, PeerStatus status, Instant now);
+  // The status of a peer that is sending a slow frame stays, because the next may be queued behind that frame.
   void expire_statuses(Instant now);
+  // Of the sync mesh.
+  const LinkMonitor& get_links() const { return links_; }
+  LinkMonitor& edit_links() { return links_; }
 
   // Null for a peer with no recent report.
   const PeerStatus* find_status(protocol::ValidatorIndex peer) const;
@@ -50,6 +55,7 @@ class PeerTable {
 
   std::map<protocol::ValidatorIndex, Report> reports_;
   std::vector<protocol::ValidatorIndex> peers_;
+  LinkMonitor links_;
   std::vector<SnapshotOffer> own_snapshots_;
   std::vector<SnapshotOffer> certified_snapshots_;
 };

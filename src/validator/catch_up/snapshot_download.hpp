@@ -22,6 +22,8 @@ class SnapshotDownload {
   bool on_chunk(protocol::ValidatorIndex peer, const ChunkReply& reply, Instant now);
   void on_chunk_checked(protocol::ValidatorIndex peer, uint32_t index, bool is_valid, Instant now);
 
+  // Whether more than a third of stake still serves the snapshot, which peers do after they have stopped offering it.
+  bool has_honest_source(const protocol::Committee& committee) const;
   const SnapshotOffer& get_offer() const { return offer_; }
   // Null until on_manifest() accepts one.
   const ManifestPtr& get_manifest() const { return manifest_; }
@@ -30,11 +32,14 @@ class SnapshotDownload {
  private:
   enum class ChunkState : uint8_t { missing, checking, stored };
 
+  bool is_source(protocol::ValidatorIndex peer) const;
+
   SnapshotOffer offer_;
   const PeerTable& peers_;
   RequestScheduler scheduler_{{.max_requests_per_peer = 4, .hedge_delay = 500ms}};
   ManifestPtr manifest_;
-  std::vector<ChunkState> chunks_;  // empty until on_resumed()
+  std::set<protocol::ValidatorIndex> serving_peers_;  // asked for a chunk, and have denied none since
+  std::vector<ChunkState> chunks_;                    // empty until on_resumed()
   size_t checking_count_ = 0;
   size_t stored_count_ = 0;
 };

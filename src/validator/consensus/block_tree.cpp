@@ -33,6 +33,8 @@ std::vector<BlockTree::Fetch> BlockTree::take_due_fetches(Instant now, Duration 
   std::erase_if(missing_, [&](const auto& entry) { return now - entry.second.last_needed > fetch_lifetime; });
   std::vector<Fetch> fetches;
   for (auto& [hash, missing] : missing_) {
+    // The interval follows the round trip, and one that was measured across a pause is as long as that pause.
+    missing.next_request = std::min(missing.next_request, now + retry_interval);
     if (now < missing.next_request) continue;
     missing.next_request = now + retry_interval;
     fetches.push_back({hash, missing.attempt_count++});

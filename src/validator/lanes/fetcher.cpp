@@ -131,8 +131,12 @@ void Fetcher::on_request(ValidatorIndex sender, const BatchRequest& request) {
 }
 
 void Fetcher::send_reply(ValidatorIndex peer, BatchReply reply) {
-  for (const BatchPtr& batch : reply.batches) serve_quota_.charge_item(peer, batch->body.get_byte_count());
-  if (!reply.batches.empty()) context_.send(peer, std::move(reply));
+  if (reply.batches.empty()) return;
+  size_t byte_count = 0;
+  for (const BatchPtr& batch : reply.batches)
+    byte_count += batch->body.get_byte_count() + ServeQuota::item_overhead_bytes;
+  if (serve_quota_.try_charge_reply(context_.now, peer, reply.batches.front()->header.hash, byte_count))
+    context_.send(peer, std::move(reply));
 }
 
 void Fetcher::on_batches_loaded(std::optional<ValidatorIndex> peer, BatchReply reply) {
@@ -147,10 +151,12 @@ void Fetcher::on_batches_loaded(std::optional<ValidatorIndex> peer, BatchReply r
 
 void Fetcher::on_reply(ValidatorIndex sender, const BatchReply& reply) {
   if (reply.batches.empty()) return;
-  const auto found = requests_.find(reply.batches.front()->header.hash);
+  const protocol::Hash& digest = reply.batches.front()->header.hash;
+  const bool was_asked = peer_requests_.was_asked(sender, digest);
+  peer_requests_.finish_request(sender, digest, catch_up::RequestOutcome::succeeded, context_.now);
+  const auto found = requests_.find(digest);
   // A digest does not cover the signature, so a peer that answered first with a bad one would cost the block its vote.
-  if (found == requests_.end() || !peer_requests_.was_asked(sender, found->first)) return;
-  peer_requests_.finish_request(sender, found->first, catch_up::RequestOutcome::succeeded, context_.now);
+  if (found == requests_.end() || !was_asked) return;
   const Request& request = found->second;
   fetched_batches_.insert(
       {found->first, {request.message.tip.lane, request.start_time + withholding_delay_factor * get_fetch_delay()}});

@@ -27,6 +27,7 @@ class Fetcher {
   void on_reply(ValidatorIndex sender, const BatchReply& reply);
   void on_batches_loaded(std::optional<ValidatorIndex> peer, BatchReply reply);
   void on_tick();
+  catch_up::LinkMonitor& edit_links() { return peer_requests_.edit_links(); }
 
   // Whether a required batch has arrived since the last call.
   bool take_progress() { return std::exchange(has_progress_, false); }

@@ -16,6 +16,7 @@ class Lanes {
   void on_message(Instant now, ValidatorIndex sender, Message message);
   void on_batches_loaded(Instant now, std::optional<ValidatorIndex> peer, BatchReply reply);
   void on_tick(Instant now);
+  catch_up::LinkMonitor& edit_links() { return fetcher_.edit_links(); }
 
   void set_committee(protocol::CommitteePtr committee, ValidatorIndex own_index, const crypto::SigningKey& key);
   void set_leader_view(LeaderView view) { context_.view = std::move(view); }

@@ -84,7 +84,7 @@ void LedgerService::choose_state() {
   if (offers.empty()) return;
   const Height height = offers.front().height;
   const Height tip_height = queue_.get_tip()->height;
-  const uint64_t min_gain_blocks = context_.genesis.snapshot_blocks * (has_downloaded_ ? repeat_interval_count : 1);
+  const uint64_t min_gain_blocks = std::max(context_.genesis.snapshot_blocks, repeat_gain_blocks_);
   const bool is_far_behind = height >= std::max(tip_height, recovered_height_) + min_gain_blocks;
   // Peers that took a snapshot themselves may hold no certificate for a height that was executed here.
   const bool is_uncertified = uncertified_blocks_.size() >= max_lag_blocks && height > executed_block_->height;
@@ -100,7 +100,9 @@ void LedgerService::start_download(const SnapshotOffer& offer) {
 void LedgerService::on_snapshot_stored(const SnapshotOffer& offer) {
   snapshotter_.add_offer(offer);
   snapshotter_.save_offers();
-  has_downloaded_ = true;
+  // Another download would take as long, and so end as far behind.
+  const uint64_t lag_blocks = (std::max(get_target_height(), offer.height) - offer.height).value;
+  repeat_gain_blocks_ = std::max(repeat_interval_count * context_.genesis.snapshot_blocks, 2 * lag_blocks);
   if (offer.height > get_state_height()) load_state(offer.height);
 }
 
@@ -196,7 +198,7 @@ void LedgerService::update_caught_up() {
   const bool is_caught_up = is_close && (is_caught_up_ || has_reached_quorum());
   if (is_caught_up == std::exchange(is_caught_up_, is_caught_up)) return;
   required_height_.reset();
-  has_downloaded_ = false;
+  repeat_gain_blocks_ = 0;
   spdlog::info("{} at height {}", is_caught_up ? "caught up" : "catching up", executed_block_->height);
 }
 
@@ -221,12 +223,18 @@ void LedgerService::on_status(ValidatorIndex peer, PeerStatus status) {
 
 void LedgerService::request_epoch_proofs(ValidatorIndex peer) {
   context_.runners.core.post([this, peer] {
-    context_.host.send_message(peer, EpochProofRequest{context_.committees.get_newest().get_epoch() + 1});
+    const Epoch epoch = context_.committees.get_newest().get_epoch() + 1;
+    const auto requests = proof_scheduler_.schedule(
+        std::array<uint64_t, 1>{epoch.value}, std::array{peer}, [](ValidatorIndex, uint64_t) { return true; },
+        context_.clock.get_now(), context_.peers.get_links());
+    if (!requests.empty()) context_.host.send_message(peer, EpochProofRequest{epoch});
   });
 }
 
 void LedgerService::on_epoch_proofs(ValidatorIndex peer, const EpochProofReply& reply) {
-  if (reply.proofs.size() > max_epoch_proof_count) return;
+  if (reply.proofs.empty() || reply.proofs.size() > max_epoch_proof_count) return;
+  proof_scheduler_.finish({peer, reply.proofs.front().info.epoch.value}, RequestOutcome::succeeded,
+                          context_.clock.get_now());
   bool is_extended = false;
   for (const EpochProof& proof : reply.proofs) {
     if (proof.info.epoch <= context_.committees.get_newest().get_epoch()) {

@@ -142,6 +142,19 @@ TEST_F(CatchUpTest, NewcomerNeedsNoEarlierEpochKey) {
   EXPECT_EQ(cluster.chain.get_block(cluster.chain.get_height()).block->epoch, Epoch(2));
 }
 
+TEST_F(CatchUpTest, EpochProofsAreNotRequestedAgainWhileTheyArrive) {
+  cluster.run_to_height(130);
+  size_t reply_count = 0;
+  count_replies<EpochProofReply>(reply_count, 3s);
+  restart_on_empty_disk();
+  for (Duration age = 0ms; age < 2900ms; age += 100ms) {
+    for (const ValidatorIndex peer : {0, 1, 2}) validator.ledger->on_partial_frame(peer, age);
+    cluster.run_for(100ms);
+  }
+  EXPECT_EQ(reply_count, 3);
+  EXPECT_TRUE(wait_until_recovered());
+}
+
 TEST_F(CatchUpTest, PrunedBodiesLeadToASnapshot) {
   cluster.run_to_height(100);
   validator.kill();
@@ -227,6 +240,20 @@ TEST_F(CatchUpTest, DownloadSurvivesTheDeathOfItsServers) {
   cluster.run_for(5s);
   EXPECT_EQ(validator.get_counters().downloaded_snapshot_count, 0);
   for (size_t index = 0; index < 2; ++index) cluster.validators[index].start();
+  EXPECT_TRUE(wait_until_recovered());
+}
+
+TEST_F(CatchUpTest, ADownloadOutlastsTheOfferOfItsSnapshot) {
+  cluster.run_to_height(130);
+  cluster.filter_message = [&](ValidatorIndex, ValidatorIndex, Message& message) -> Duration {
+    auto* reply = std::get_if<BlockReply>(&message);
+    if (reply != nullptr && validator.get_counters().downloaded_snapshot_count == 0) *reply = {reply->request};
+    return std::holds_alternative<ChunkReply>(message) ? 2s : 1ms;
+  };
+  restart_on_empty_disk();
+  const Height start_height = cluster.chain.get_height();
+  ASSERT_TRUE(cluster.run_until([&] { return validator.get_counters().downloaded_snapshot_count > 0; }, 60s));
+  EXPECT_GT(cluster.chain.get_height(), start_height + 3 * TradingChain::snapshot_blocks);
   EXPECT_TRUE(wait_until_recovered());
 }
 

@@ -151,6 +151,10 @@ Ledger::~Ledger() = default;
 
 void Ledger::on_tick(Duration network_delay) { service_->on_tick(network_delay); }
 void Ledger::on_message(ValidatorIndex sender, Message message) { service_->on_message(sender, std::move(message)); }
+void Ledger::on_partial_frame(ValidatorIndex sender, Duration frame_age) {
+  Context& context = service_->get_context();
+  context.peers.edit_links().on_partial_frame(context.clock.get_now(), sender, frame_age);
+}
 void Ledger::on_block_proposed(BlockPtr block, const std::vector<BatchPtr>& batches) {
   service_->on_block_proposed(std::move(block), batches);
 }

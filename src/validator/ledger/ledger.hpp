@@ -95,6 +95,8 @@ class Ledger {
   // A block is fetched later if `network_delay`, the time that messages queue on the links, may explain its absence.
   void on_tick(Duration network_delay = {});
   void on_message(protocol::ValidatorIndex sender, catch_up::Message message);
+  // More bytes have arrived of a frame on the sync mesh that began `frame_age` ago.
+  void on_partial_frame(protocol::ValidatorIndex sender, Duration frame_age);
   // A valid proposal with all its batches, in any order. Work on it starts early, but nothing of it is ever shown.
   void on_block_proposed(protocol::BlockPtr block, const std::vector<protocol::BatchPtr>& batches);
   // Heights may skip and repeat. A block that contradicts a final one stops the validator, also after a restart.

@@ -100,6 +100,8 @@ class LedgerService {
   ResultCertifier certifier_{context_.checker};
   BlockQueue queue_;
   catch_up::BlockFetcher block_fetcher_{context_.committees, context_.peers, context_.checker};
+  // Every peer that claims a later epoch is asked, so that a false claim delays nothing.
+  catch_up::RequestScheduler proof_scheduler_{{.max_requests_per_peer = 1, .hedge_delay = 0ms, .min_timeout = 100ms}};
   SnapshotFetcher snapshot_fetcher_;
 
   execution::KeyRing keys_{context_.committees.get_newest().get_chain_id()};
@@ -107,7 +109,7 @@ class LedgerService {
   bool is_loading_ = false;
   bool is_advance_scheduled_ = false;
   bool is_caught_up_ = false;
-  bool has_downloaded_ = false;  // a snapshot, since it was last caught up
+  uint64_t repeat_gain_blocks_ = 0;  // what another snapshot must gain; zero unless one was downloaded in this catch-up
   bool is_verdict_poll_scheduled_ = false;
 
   std::optional<protocol::FullBlock> proposed_block_;  // the newest, with undecided envelopes presumed valid

@@ -85,6 +85,7 @@ Answer answer_request(Context& context, const ManifestRequest& request) {
 }
 
 Answer answer_request(Context& context, const ChunkRequest& request) {
+  context.snapshots->extend_retention(request.height);
   auto stored = context.snapshots->get_chunk(request.height, request.index);
   Answer answer;
   if (storage::has_error(stored, storage::ErrorKind::damaged)) answer.damaged_snapshot = request.height;

@@ -17,10 +17,12 @@ void SnapshotFetcher::on_tick(std::optional<Height> executed_height) {
   if (!is_active() || is_committing_) return;
   const SnapshotOffer offer = download_->get_offer();
   const bool is_needed = offer.height > executed_height;
-  const std::vector<SnapshotOffer> offers = context_.peers.get_trusted_snapshots(context_.committees.get_newest());
-  if (is_needed && std::ranges::count(offers, offer) > 0) return advance();
+  const Committee& committee = context_.committees.get_newest();
+  const bool is_served = download_->has_honest_source(committee) ||
+                         std::ranges::count(context_.peers.get_trusted_snapshots(committee), offer) > 0;
+  if (is_needed && is_served) return advance();
   spdlog::info("abandoning the snapshot of height {}: {}", offer.height,
-               is_needed ? "too few peers still offer it" : "execution has reached it");
+               is_needed ? "too few peers still serve it" : "execution has reached it");
   download_ = nullptr;
 }
 

@@ -15,8 +15,7 @@ class SnapshotFetcher {
   bool is_active() const { return download_ != nullptr; }
   // Requires !is_active(). Chunks that an interrupted download of the same snapshot stored are kept.
   void start(const catch_up::SnapshotOffer& offer);
-  // Abandons the download once `executed_height` reaches it, or once it is no longer trusted, which is when honest
-  // peers may have replaced it.
+  // Abandons the download once `executed_height` reaches it, or once honest peers may no longer serve it.
   void on_tick(std::optional<protocol::Height> executed_height);
   void on_manifest(protocol::ValidatorIndex peer, const catch_up::ManifestReply& reply);
   void on_chunk(protocol::ValidatorIndex peer, catch_up::ChunkReply reply);

@@ -27,6 +27,7 @@ class LaneService {
   bool carry_orders(const execution::EpochKey& key, std::span<const crypto::PlainBundlePtr> bundles);
   void on_message(protocol::ValidatorIndex sender, lanes::Message message);
   void on_tick(Instant now);
+  catch_up::LinkMonitor& edit_links() { return lanes_.edit_links(); }
 
   void on_epoch_started(const protocol::CommitteePtr& committee);
   // Call it whenever consensus has had an event.

@@ -65,6 +65,7 @@ void ValidatorCore::on_tick(Instant due_time) {
   const Instant now = clock_.get_now();
   metrics_.observe(Stage::core_delay, now - due_time);
   const Duration network_delay = flow_->estimate_network_delay(now);
+  lanes_->edit_links() = verification_->edit_witnesses().edit_links() = live_transport_->get_links();
   ledger_->on_tick(network_delay);
   consensus_->on_tick();
   verification_->on_tick(now, consensus_->get_consensus(), network_delay);

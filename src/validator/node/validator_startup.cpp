@@ -111,6 +111,9 @@ void ValidatorCore::create_transports() {
     guard->on_refusal(clock_.get_now(), peer, *committee_, consensus_->get_consensus().is_voting())
         .map_error(environment_.on_fatal_error);
   };
+  const auto on_partial_bulk_frame = [this](protocol::ValidatorIndex peer, Duration frame_age) {
+    ledger_->on_partial_frame(peer, frame_age);
+  };
   const std::vector<net::Loop*> peer_loops = config_.threads.has_network_threads
                                                  ? create_loops("peer", config_.threads.peer, Priority::block_critical)
                                                  : std::vector{&core_};
@@ -134,7 +137,8 @@ void ValidatorCore::create_transports() {
                                                  .address_field = &protocol::ValidatorAddresses::sync,
                                                  .silence_timeout = bulk_silence_timeout,
                                                  .on_later_epoch_suspected = on_later_epoch_suspected,
-                                                 .process_id = process_id},
+                                                 .process_id = process_id,
+                                                 .on_partial_frame = on_partial_bulk_frame},
                           std::bind_front(&ValidatorCore::on_peer_message, this));
 }
 

@@ -108,37 +108,43 @@ void PeerMesh::set_key(Peer& peer, const protocol::PublicKey& key) {
 void PeerMesh::dial(Peer& peer) {
   peer.skipped_dial_count = 0;
   if (!peer.address) return;
-  dial_address(peer, *peer.address, true);
+  dial_address(peer, *peer.address, DialKind::in_force);
   const auto former = former_addresses_.find(peer.index);
   if (former == former_addresses_.end() || former->second.empty() || peer.silence <= second_dialler_delay) return;
   const protocol::ValidatorAddresses& addresses = former->second[peer.former_dial_count++ % former->second.size()];
   const Result<net::Address> address = net::parse_address(addresses.*options_.address_field);
-  if (address && *address != *peer.address) dial_address(peer, *address, false);
+  if (address && *address != *peer.address) dial_address(peer, *address, DialKind::former);
 }
 
-void PeerMesh::dial_address(Peer& peer, const net::Address& address, bool is_in_force) {
+void PeerMesh::dial_address(Peer& peer, const net::Address& address, DialKind kind) {
   ++open_dial_count_;
+  peer.attempt_time = clock_.get_now();
   const auto findings = std::make_shared<DialFindings>();
+  auto on_dialled = [this, &peer, findings, address, kind, key = peer.key,
+                     start_time = peer.attempt_time](Result<net::ConnectionPtr> dialled) {
+    --open_dial_count_;
+    if (!dialled && kind == DialKind::former) return;
+    if (findings->is_later_epoch_suspected) options_.on_later_epoch_suspected(peer.index);
+    if (!dialled && findings->is_refused) return log_refusal(peer, dialled.error().message);
+    if (!dialled) return spdlog::debug("cannot reach validator {}: {}", peer.index, dialled.error().message);
+    if (!peer.is_member || peer.key != key) return;
+    const Duration duration = clock_.get_now() - start_time;
+    // A slow attempt may have waited for a partition or a pause to end. Only one that starts now shows the path.
+    if (kind == DialKind::probe || duration <= maintenance_interval) {
+      peer.handshake_duration = duration;
+    } else if (start_time == peer.attempt_time) {
+      dial_address(peer, address, DialKind::probe);
+    }
+    if (peer.connection) return;
+    peer.dial_time = start_time;
+    peer.dial_duration = duration;
+    start_reading(peer, *dialled);
+    set_connection(peer, *dialled);
+    peer.connection->send(make_greeting(peer, false));
+  };
   loop_.get_network().connect({address, make_server_check(peer, findings), options_.issuer->get_identity(),
                                peer_connection_limits, dial_timeout},
-                              [this, &peer, findings, is_in_force, key = peer.key,
-                               start_time = clock_.get_now()](Result<net::ConnectionPtr> dialled) {
-                                --open_dial_count_;
-                                if (!dialled && !is_in_force) return;
-                                if (findings->is_later_epoch_suspected) options_.on_later_epoch_suspected(peer.index);
-                                if (!dialled && findings->is_refused) return log_refusal(peer, dialled.error().message);
-                                if (!dialled)
-                                  return spdlog::debug("cannot reach validator {}: {}", peer.index,
-                                                       dialled.error().message);
-                                if (start_time >= peer.dial_time) {
-                                  peer.dial_time = start_time;
-                                  peer.dial_duration = clock_.get_now() - start_time;
-                                }
-                                if (!peer.is_member || peer.key != key || peer.connection) return;
-                                start_reading(peer, *dialled);
-                                set_connection(peer, *dialled);
-                                peer.connection->send(make_greeting(peer, false));
-                              });
+                              std::move(on_dialled));
 }
 
 // A member may name another's address. The handshake must then fail, or it would displace that validator's connection.
@@ -234,6 +240,7 @@ void PeerMesh::on_frame(Peer& peer, const net::Connection* connection, ByteView 
   if (peer.connection.get() != connection) return;
   if (peer.is_unconfirmed) return on_greeting(peer, frame);
   peer.silence = {};
+  peer.has_new_frame = true;
   if (frame.empty()) return;
   on_frame_(peer.index, frame, FrameCharge(peer.charged_byte_count, frame.size() + frame_overhead_bytes));
   if (peer.connection && *peer.charged_byte_count > max_charged_bytes) {
@@ -258,6 +265,7 @@ void PeerMesh::set_connection(Peer& peer, net::ConnectionPtr connection) {
   peer.backlog = {};
   peer.is_unconfirmed = true;
   peer.is_paused = false;
+  peer.has_new_frame = true;
   peer.silence = {};
 }
 
@@ -339,10 +347,21 @@ void PeerMesh::maintain_peers() {
   loop_.post_after(maintenance_interval, [this] { maintain_peers(); });
 }
 
+void PeerMesh::track_partial_frame(Peer& peer) const {
+  const size_t byte_count = peer.connection->get_partial_frame_bytes();
+  const size_t previous_byte_count = std::exchange(peer.partial_frame_bytes, byte_count);
+  const bool has_new_frame = std::exchange(peer.has_new_frame, false);
+  peer.partial_frame_age = has_new_frame || byte_count == 0 ? 0us : peer.partial_frame_age + maintenance_interval;
+  if (has_new_frame || byte_count <= previous_byte_count) return;
+  peer.silence = {};
+  options_.on_partial_frame(peer.index, peer.partial_frame_age);
+}
+
 void PeerMesh::maintain(Instant now, Peer& peer) {
+  if (peer.connection && !peer.is_unconfirmed) track_partial_frame(peer);
   if (!peer.is_paused) peer.silence += maintenance_interval;
   // The first frame of a connection takes a round trip, however long that is. So does a full congestion window.
-  const Duration timeout = options_.silence_timeout * (peer.is_unconfirmed ? 4 : 1) + peer.dial_duration;
+  const Duration timeout = options_.silence_timeout * (peer.is_unconfirmed ? 4 : 1) + peer.handshake_duration;
   if (peer.connection && peer.silence > timeout) set_connection(peer, nullptr);
   if (!peer.connection) {
     const bool is_dialler = own_key_ < peer.key || peer.silence > second_dialler_delay;

@@ -36,7 +36,8 @@ struct MeshOptions {
   // Which of a validator's addresses this mesh dials.
   std::string protocol::ValidatorAddresses::* address_field = &protocol::ValidatorAddresses::peer;
   Duration deferral_interval = 10ms;
-  // A connection that is silent for this long is replaced, because TCP's own back-off outlasts a healed partition.
+  // A connection on which no byte arrives for this long is replaced, because TCP's own back-off outlasts a healed
+  // partition.
   Duration silence_timeout = 1500ms;
   // Called on the mesh's loop when the connection to `peer` is closed or reset, after its last frame.
   std::function<void(protocol::ValidatorIndex peer)> on_connection_lost = [](protocol::ValidatorIndex) {};
@@ -48,6 +49,9 @@ struct MeshOptions {
   // Called on the mesh's loop when `peer` refuses this process, because it is or was connected to another of this
   // validator.
   std::function<void(protocol::ValidatorIndex peer)> on_refused = [](protocol::ValidatorIndex) {};
+  // Called on the mesh's loop, four times a second, while bytes arrive of a frame that began `frame_age` ago.
+  std::function<void(protocol::ValidatorIndex peer, Duration frame_age)> on_partial_frame = [](protocol::ValidatorIndex,
+                                                                                               Duration) {};
 };
 
 // Counts a received frame against its sender's quota until it is destroyed. It may be destroyed on any thread.
@@ -111,8 +115,13 @@ class PeerMesh {
     std::optional<ProcessId> process_id;    // from the greeting of `connection`
     std::vector<uint64_t> replaced_nonces;  // of the latest processes that one in another location has replaced
     Backlog backlog;
-    Instant dial_time = Instant::min();  // the latest start of a successful attempt
-    Duration dial_duration{};            // of that attempt: two round trips
+    Instant dial_time = Instant::min();  // the start of the last attempt whose connection was used
+    Duration dial_duration{};            // of that attempt
+    Instant attempt_time;                // the start of the last attempt
+    Duration handshake_duration{};       // two round trips
+    size_t partial_frame_bytes = 0;      // of the incomplete frame, at the last tick
+    Duration partial_frame_age{};
+    bool has_new_frame = false;  // since the last tick
     size_t former_dial_count = 0;
     size_t skipped_dial_count = 0;  // since the last attempt
     Instant packet_time;            // of the last one sent
@@ -124,6 +133,9 @@ class PeerMesh {
     Duration silence{};
   };
 
+  // The address in force, a former one, or one that has just answered and whose round trip is to be measured.
+  enum class DialKind : uint8_t { in_force, former, probe };
+
   // What the check of a dialled server's certificate has found, on the handshake's thread.
   struct DialFindings {
     std::atomic<bool> is_refused = false;
@@ -132,7 +144,7 @@ class PeerMesh {
 
   void set_key(Peer& peer, const protocol::PublicKey& key);
   void dial(Peer& peer);
-  void dial_address(Peer& peer, const net::Address& address, bool is_in_force);
+  void dial_address(Peer& peer, const net::Address& address, DialKind kind);
   net::CertificateCheck make_server_check(const Peer& peer, std::shared_ptr<DialFindings> findings) const;
   void log_refusal(Peer& peer, std::string_view cause);
   void start_reading(Peer& peer, const net::ConnectionPtr& connection);
@@ -147,6 +159,7 @@ class PeerMesh {
   // Also sets the timer for the next flush.
   void flush_due_peers();
   void maintain_peers();
+  void track_partial_frame(Peer& peer) const;
   void maintain(Instant now, Peer& peer);
 
   net::Loop& loop_;

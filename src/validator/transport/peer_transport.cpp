@@ -3,10 +3,21 @@
 #include <spdlog/spdlog.h>
 
 namespace tuvalo::transport {
+namespace {
+
+// Their senders repeat these every few milliseconds until one is answered.
+bool is_poll(const PeerMessage& message) {
+  const auto* inner = std::get_if<consensus::Message>(&message);
+  return std::get_if<consensus::StatusRequest>(inner) != nullptr ||
+         std::get_if<consensus::BlockRequest>(inner) != nullptr ||
+         std::get_if<catch_up::ForkCheckRequest>(std::get_if<catch_up::Message>(&message)) != nullptr;
+}
+
+}  // namespace
 
 PeerTransport::PeerTransport(net::Loop& core, const std::vector<net::Loop*>& mesh_loops, const Clock& clock,
                              MeshOptions options, MessageHandler on_message)
-    : core_(core), options_(std::move(options)), on_message_(std::move(on_message)) {
+    : core_(core), clock_(clock), options_(std::move(options)), on_message_(std::move(on_message)) {
   MeshOptions mesh_options = options_;
   mesh_options.on_connection_lost = [this](protocol::ValidatorIndex peer) {
     deliver_inbox(get_shard(peer));
@@ -17,6 +28,12 @@ PeerTransport::PeerTransport(net::Loop& core, const std::vector<net::Loop*>& mes
   };
   mesh_options.on_refused = [this](protocol::ValidatorIndex peer) {
     core_.post([this, peer] { options_.on_refused(peer); });
+  };
+  mesh_options.on_partial_frame = [this](protocol::ValidatorIndex peer, Duration frame_age) {
+    core_.post([this, peer, frame_age] {
+      links_.on_partial_frame(clock_.get_now(), peer, frame_age);
+      options_.on_partial_frame(peer, frame_age);
+    });
   };
   for (net::Loop* loop : mesh_loops) {
     shards_.emplace_back(*loop).mesh.emplace(*loop, clock, mesh_options,
@@ -63,8 +80,31 @@ void PeerTransport::set_peers(const std::vector<protocol::ValidatorInfo>& valida
   });
 }
 
+bool PeerTransport::is_redundant_poll(protocol::ValidatorIndex peer, const PeerMessage& message) {
+  const Instant now = clock_.get_now();
+  if (!is_poll(message) || !links_.may_be_arriving(peer, now, now)) return false;
+  std::erase_if(poll_times_,
+                [&](const auto& entry) { return !links_.may_be_arriving(entry.first.first, entry.second, now); });
+  return !poll_times_.try_emplace({peer, encode(message)}, now).second;
+}
+
+void PeerTransport::record_arrival(protocol::ValidatorIndex sender, const PeerMessage& message) {
+  const Instant now = clock_.get_now();
+  links_.on_frame(now, sender);
+  const auto* inner = std::get_if<consensus::Message>(&message);
+  if (inner == nullptr) return;
+  // The first heartbeat with an echo may already be queued behind replies.
+  if (!links_.has_echo(sender)) links_.on_echo(sender, now);
+  const auto* heartbeat = std::get_if<consensus::Heartbeat>(inner);
+  if (heartbeat == nullptr || !heartbeat->probe) return;
+  // A peer that has no valid echo has just started or connected.
+  const uint64_t echo_us = heartbeat->probe->round_trip.echo_us.value_or(UINT64_MAX);
+  links_.on_echo(sender, Instant(Duration(std::min<uint64_t>(echo_us, now.time_since_epoch().count()))));
+}
+
 void PeerTransport::send(const std::vector<protocol::ValidatorIndex>& recipients, PeerMessage message,
                          bool is_deferrable) {
+  if (recipients.size() == 1 && is_redundant_poll(recipients.front(), message)) return;
   const auto shared = std::make_shared<const PeerMessage>(std::move(message));
   for (Shard& shard : shards_) {
     std::vector<protocol::ValidatorIndex> members = recipients;
@@ -124,7 +164,10 @@ void PeerTransport::transmit(PeerMesh& mesh, const Outbox& outbox) {
 void PeerTransport::deliver_inbox(Shard& shard) {
   if (!shard.inbox) return;
   core_.post([this, inbox = std::move(shard.inbox)] {
-    for (Incoming& incoming : *inbox) on_message_(incoming.sender, std::move(incoming.message));
+    for (Incoming& incoming : *inbox) {
+      record_arrival(incoming.sender, incoming.message);
+      on_message_(incoming.sender, std::move(incoming.message));
+    }
   });
 }
 

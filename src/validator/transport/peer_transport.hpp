@@ -7,6 +7,7 @@
 
 #include <deque>
 
+#include "catch_up/link_monitor.hpp"
 #include "catch_up/messages.hpp"
 #include "consensus/messages.hpp"
 #include "epochs/key_dealer.hpp"
@@ -40,10 +41,12 @@ class PeerTransport {
   // If several of `validators` have one key, it names the first.
   void set_peers(const std::vector<protocol::ValidatorInfo>& validators, const FormerAddresses& former_addresses);
 
+  // A request that its sender polls with is dropped while the reply to the same one may be arriving.
   void send(const std::vector<protocol::ValidatorIndex>& recipients, PeerMessage message, bool is_deferrable = false);
   void broadcast(PeerMessage message, bool is_deferrable = false);
   void flush_deferred();
 
+  const catch_up::LinkMonitor& get_links() const { return links_; }
   size_t get_connected_count() const;
   uint64_t get_sent_byte_count() const;
   uint64_t get_received_byte_count() const;
@@ -74,15 +77,21 @@ class PeerTransport {
   Shard& get_shard(protocol::ValidatorIndex peer) { return shards_[peer % shards_.size()]; }
   Result<> check_client(const net::TlsCertificate& certificate);
   void on_accept(net::ConnectionPtr connection);
+  bool is_redundant_poll(protocol::ValidatorIndex peer, const PeerMessage& message);
+  void record_arrival(protocol::ValidatorIndex sender, const PeerMessage& message);
   Outbox& get_outbox(Shard& shard);
   static void transmit(PeerMesh& mesh, const Outbox& outbox);
   void deliver_inbox(Shard& shard);
   void on_frame(protocol::ValidatorIndex sender, ByteView frame, FrameCharge charge);
 
   net::Loop& core_;
+  const Clock& clock_;
   MeshOptions options_;
   MessageHandler on_message_;
   std::deque<Shard> shards_;
+  catch_up::LinkMonitor links_;
+  // When each encoded poll was sent, while its reply may be arriving.
+  std::map<std::pair<protocol::ValidatorIndex, Bytes>, Instant> poll_times_;
   // These three belong to the first shard's loop.
   std::unique_ptr<net::Listener> listener_;
   std::map<protocol::PublicKey, protocol::ValidatorIndex> peer_indexes_;

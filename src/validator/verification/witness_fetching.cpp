@@ -71,7 +71,8 @@ void WitnessPool::send_requests() {
 
 void WitnessPool::on_reply(ValidatorIndex sender, const WitnessReply& reply) {
   Entry* entry = find_entry(reply.digest);
-  if (entry == nullptr || !entry->is_fetching) return;
+  if (entry == nullptr || !entry->is_fetching)
+    return requests_.finish_request(sender, reply.digest, RequestOutcome::succeeded, now_);
   RequestOutcome outcome = RequestOutcome::unavailable;
   if (reply.witnesses) {
     const bool is_valid = (*reply.witnesses)->matches_digest(entry->batch->header.body);
@@ -103,7 +104,8 @@ void WitnessPool::on_request(ValidatorIndex sender, const WitnessRequest& reques
 }
 
 void WitnessPool::send_reply(ValidatorIndex peer, const Hash& digest, const protocol::WitnessesPtr& witnesses) {
-  serve_quota_.charge_item(peer, witnesses ? witnesses->get_byte_count() : 0);
+  const size_t byte_count = (witnesses ? witnesses->get_byte_count() : 0) + catch_up::ServeQuota::item_overhead_bytes;
+  if (!serve_quota_.try_charge_reply(now_, peer, digest, byte_count)) return;
   commands_.emplace_back(
       SendWitnessMessage{peer, WitnessReply{digest, witnesses ? std::optional(witnesses) : std::nullopt}});
 }

@@ -71,6 +71,7 @@ class WitnessPool {
     network_delay_ = delay;
     requests_.set_network_delay(delay);
   }
+  catch_up::LinkMonitor& edit_links() { return requests_.edit_links(); }
 
   // For every batch, before any other call that names it.
   void on_batch(Instant now, const protocol::BatchPtr& batch);
