@@ -9,6 +9,9 @@ constexpr size_t max_response_block_count = 32;
 // A block that a certificate names is usually already in transit.
 constexpr Duration first_request_delay = 2ms;
 constexpr Duration fetch_lifetime = 100ms;
+// With a longer interval the links are slow or long. A missing block is then usually queued behind its proposer's other
+// frames, and its ancestors are held, so asking for those would fill the links with copies.
+constexpr Duration max_short_retry_interval = 50ms;
 
 }  // namespace
 
@@ -37,7 +40,7 @@ std::vector<BlockTree::Fetch> BlockTree::take_due_fetches(Instant now, Duration 
     missing.next_request = std::min(missing.next_request, now + retry_interval);
     if (now < missing.next_request) continue;
     missing.next_request = now + retry_interval;
-    fetches.push_back({hash, missing.attempt_count++});
+    fetches.push_back({hash, missing.attempt_count++, retry_interval <= max_short_retry_interval || hash == gap_hash_});
   }
   return fetches;
 }
@@ -59,6 +62,7 @@ std::span<const BlockPtr> BlockTree::accept(const BlockResponse& response) {
   do {
     insert(blocks[count++]);
   } while (count < blocks.size() && blocks[count]->hash == blocks[count - 1]->get_parent_hash());
+  gap_hash_ = blocks[count - 1]->get_parent_hash();
   return std::span(blocks).first(count);
 }
 

@@ -16,6 +16,7 @@ class BlockTree {
   struct Fetch {
     Hash block_hash{};
     size_t attempt = 0;
+    bool needs_ancestors = true;
   };
 
   void insert(BlockPtr block);
@@ -45,6 +46,7 @@ class BlockTree {
   boost::unordered_flat_map<Hash, BlockPtr, FixedBytesHash> blocks_;
   std::map<Hash, MissingBlock> missing_;
   std::deque<BlockPtr> recently_finalized_;
+  Hash gap_hash_{};  // the parent of the oldest block that was last accepted
 };
 
 }  // namespace tuvalo::consensus

@@ -17,5 +17,17 @@ TEST(BlockTreeTest, ARetryDoesNotWaitForARoundTripThatWasMeasuredAcrossAPause) {
   EXPECT_EQ(count_fetches(115ms, 15ms), 1);
 }
 
+TEST(BlockTreeTest, OnASlowPathAncestorsAreRequestedOnlyBelowAFetchedBlock) {
+  BlockTree tree;
+  const auto needs_ancestors = [&](const Hash& hash, Duration time) {
+    tree.find_or_fetch(hash, Instant(time));
+    return tree.take_due_fetches(Instant(time + 10ms), 200ms).at(0).needs_ancestors;
+  };
+  const BlockPtr block = std::make_shared<const protocol::Hashed<Block>>(Block{.height = Height(5)});
+  EXPECT_FALSE(needs_ancestors(block->hash, 0ms));
+  ASSERT_EQ(tree.accept({{block}}).size(), 1);
+  EXPECT_TRUE(needs_ancestors(block->get_parent_hash(), 1s));
+}
+
 }  // namespace
 }  // namespace tuvalo::consensus

@@ -172,10 +172,11 @@ void Replica::send_requests() {
   if (const auto peer = poller_.take_peer_to_ask(now_, own)) commands_.emplace_back(SendMessage{*peer, status_request});
 
   const Duration retry_interval = fetch_retry_interval + peers_.get_quorum_round_trip() / 2;
-  for (const auto& [block_hash, attempt] : tree_.take_due_fetches(now_, retry_interval)) {
+  for (const auto& [block_hash, attempt, needs_ancestors] : tree_.take_due_fetches(now_, retry_interval)) {
     const size_t first_peer = block_hash[0] + epoch_->own_index.value_or(0);
     if (const auto peer = choose_peer(first_peer, attempt)) {
-      commands_.emplace_back(SendMessage{*peer, BlockRequest{block_hash, finalizer_.get_reported_height()}});
+      const Height known_height = needs_ancestors ? finalizer_.get_reported_height() : Height(UINT64_MAX);
+      commands_.emplace_back(SendMessage{*peer, BlockRequest{block_hash, known_height}});
     }
   }
   // A leader that died while broadcasting reached only some validators, and each of those can forward its proposal.
