@@ -119,7 +119,7 @@ Result<std::unique_ptr<Observer>> Observer::start(ObserverConfig config, net::Ru
                          follower_pool, create_client, segments::open_archives(self.config_.archives));
   if (!self.config_.archives.empty() && self.config_.start_height == Height(1)) {
     self.early_history_.emplace(committee, *self.archive_, segments::open_archives(self.config_.archives),
-                                create_upstream_clients(self.config_),
+                                create_upstream_clients(self.config_, create_client),
                                 runtime.create_pool("backfilling", thread_count, net::Priority::normal));
   }
   self.repairer_.emplace(self.config_, create_upstream_clients(self.config_, create_client), *self.archive_,
