@@ -22,13 +22,15 @@ TEST_F(DeadLeadersTest, TheNextLiveLeaderPromisesBeforeTheirRoundsAreSkipped) {
   ASSERT_TRUE(wait_until([&] { return generator.get_unresolved_count() == 0; }));
   Duration max_delay{};
   Duration max_sequencing_delay{};
+  Duration max_cancel_delay{};  // A cancel does not wait for its stream.
   for (const LoadRecord& record : generator.get_records()) {
     if (record.send_time < start_time) continue;
     max_delay = std::max(max_delay, record.preconfirmation_delay);
     max_sequencing_delay = std::max(max_sequencing_delay, record.sequencing_delay);
+    if (record.is_cancel) max_cancel_delay = std::max(max_cancel_delay, record.sequencing_delay);
   }
   // A dead leader can return, so sequencing waits until the six rounds are skipped.
-  EXPECT_GE(max_sequencing_delay / link_delay, 6);
+  EXPECT_GE(max_cancel_delay / link_delay, 6);
   EXPECT_LT(max_sequencing_delay / link_delay, 30);
   // In virtual time. Skipping one round takes as long as the client's round trip.
   EXPECT_GE(max_delay / link_delay, 2);

@@ -13,4 +13,5 @@ lost to that leader's block when it returned. A second independent tester (a mod
 **Fix.** The open round no longer relies on any suspicion. Only a leader's cutoff notice, its proposal or the end of its round closes a round. A round that ends by a timeout certificate can still get its block,
 but only one that was proposed before that certificate. So the open round never moves back, and the correction is deleted. [The decision](../decisions/sequenced-meaning.md) has the cost.
 
-**Test.** `PriorityTest.HoldsWhenLeadersReturnFromAHalt` replaces `OpenRoundTest.IsCorrectedBeforeAPromiseOnceItHasMovedBack`.
+**Test.** `DeadLeadersTest.TheNextLiveLeaderPromisesBeforeTheirRoundsAreSkipped` fails without the fix, and replaces `OpenRoundTest.IsCorrectedBeforeAPromiseOnceItHasMovedBack`.
+`PriorityTest.HoldsWhenLeadersReturnFromAHalt` checks the promise under the tester's pauses. It passes without this fix too, because the loss needs a race.

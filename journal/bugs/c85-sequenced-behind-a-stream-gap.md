@@ -6,7 +6,7 @@
 
 **Cause.** Sequencing looked only at the open round. Also, the outcome of a cancel sequenced the rest of its bundle, which may still be waiting.
 
-**Fix.** Both SDKs hold a promise until each awaited action is promised for the same round, or is passed by an outcome (`StreamCoverage`). An outcome sequences only its own order.
+**Fix.** Both SDKs hold a promise until each awaited action is promised for the same round, or is passed by an outcome (`StreamCoverage`). A direct client also counts the second leader's promises. An outcome sequences only its own order.
 [The decision](../decisions/sequenced-meaning.md) has the options and the cost.
 
 **Test.** `tests/scenarios/stream-coverage.txt` in both SDKs, `EarlyPromiseTest.OfAnOrderBehindAGapInItsStreamIsNotSequencedUntilItsOutcome`, and "C85" in `sdk-held-promises.test.js`.

@@ -10,6 +10,6 @@
 
 **Open.** A C++ client with several accounts can still read one account at a lower height than another before it. Each has its latest update. The same wait would delay nearly every read of a gateway with many accounts by 0.45 s.
 
-**Test.** `HeartbeatTest.AReadIsNoOlderThanAnEarlierReadOfTheMarkets`, and "C95" in `sdk-reads.test.js`.
+**Test.** `HeartbeatTest.AReadIsNoOlderThanAnEarlierReadOfTheMarkets`, and "C95" in `sdk-reads.test.js`. `HeartbeatTest.KnownIssueC95AReadCanBeOlderThanAnEarlierReadOfAnotherAccount` shows the rest.
 
 **Cost.** The first read of an account after one of the markets waits 0.45 s on average, and at most 1 s. A subscription to the markets causes no wait.

@@ -35,6 +35,19 @@ test("C90: a silent name has one lookup, and a known name does not wait for its 
   assert.deepEqual(names, ["silent", "good", "good"]);
 });
 
+test("two silent names do not delay a third", { todo: "C90: its first lookup waits for a thread" }, async () => {
+  let freeThreadCount = 2;
+  const lookup = promisify(
+    createCachedLookup((name) =>
+      freeThreadCount-- > 0 && name === "good"
+        ? Promise.resolve([{ address: "192.0.2.1", family: 4 }])
+        : new Promise(() => {}),
+    ),
+  );
+  for (const name of ["first", "second"]) void lookup(name, {});
+  assert.equal(await Promise.race([lookup("good", {}), setImmediate()]), "192.0.2.1");
+});
+
 test("C91: a session stops although the validator set has shrunk below its count of failures", async () => {
   const validators = Array.from({ length: 7 }, (_, index) => ({ index }));
   const session = new Session(

@@ -1,4 +1,6 @@
 // A light client of validator 0, whose account has heartbeats. All times are on the virtual clock.
+#include <gtest/gtest-spi.h>
+
 #include "client/client_testing.hpp"
 
 namespace tuvalo::client {
@@ -444,6 +446,18 @@ TEST_F(HeartbeatTest, AReadIsNoOlderThanAnEarlierReadOfTheMarkets) {
     const Height height = read_markets(trader).value().height;
     EXPECT_GE(read_account(trader).value().height, height);
   }
+}
+
+TEST_F(HeartbeatTest, KnownIssueC95AReadCanBeOlderThanAnEarlierReadOfAnotherAccount) {
+  const protocol::AccountId other = trader.add_account({make_test_key(1)});
+  chain.loop.run_for(2s);
+  chain.deposits = {other};
+  chain.make_block();
+  std::optional<Height> other_height;
+  trader.client->read_account(other, [&](const auto& snapshot) { other_height = snapshot.value().height; });
+  ASSERT_TRUE(chain.loop.run_until([&] { return other_height.has_value(); }));
+  const Height height = read_account(trader).value().height;
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(height, *other_height) << "C95: the later read is older", "C95: ");
 }
 
 TEST_F(HeartbeatTest, AResumedClientReadsInAHalt) {
