@@ -101,10 +101,12 @@ TradingAction Trader::draw_action() {
 
 void Trader::submit_order() {
   Scheduler& scheduler = cluster_.scheduler;
-  const client::SubmitOptions options{
+  client::SubmitOptions options{
       .expiry_blocks = scheduler.draw_chance(80) ? default_expiry_blocks : 1 + scheduler.draw(max_expiry_blocks),
       .requires_predecessor = scheduler.draw_chance(5)};
-  track(client_->submit(keys_.get_account_id(), draw_action(), options));
+  const AccountOperation operation = draw_action();
+  options.requires_predecessor &= !is_named_cancel(operation);
+  track(client_->submit(keys_.get_account_id(), operation, options));
 }
 
 // The recipient is the trader of the previous host, which may be unregistered or absent.
@@ -119,8 +121,10 @@ void Trader::submit_batch() {
   for (AccountOperation& operation : operations) operation = draw_action();
   const bool is_atomic = scheduler.draw_chance(30);
   if (is_atomic && scheduler.draw_chance(80)) convert_to_ladder(operations);
-  const client::BatchResult ids = client_->submit_batch(
-      keys_.get_account_id(), operations, {.requires_predecessor = scheduler.draw_chance(5), .is_atomic = is_atomic});
+  const client::BatchResult ids =
+      client_->submit_batch(keys_.get_account_id(), operations,
+                            {.requires_predecessor = scheduler.draw_chance(5) && !is_named_cancel(operations.front()),
+                             .is_atomic = is_atomic});
   for (const OrderId& id : ids.value_or(std::vector<OrderId>())) track(id);
 }
 

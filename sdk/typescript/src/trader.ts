@@ -388,6 +388,12 @@ export class Trader extends EventEmitter<TraderEvents> {
     const { expiryBlocks = defaultExpiryBlocks, requiresPredecessor = false } =
       typeof options === "object" ? options : { expiryBlocks: options };
     if (this.closeReason !== undefined) throw new Error(this.closeReason);
+    if (requiresPredecessor && batch.actions.some(({ isNamedCancel }) => isNamedCancel)) {
+      throw new RangeError(
+        "a cancelOrder cannot take requiresPredecessor, because it executes first in its block; " +
+          "send it once the previous action is saved",
+      );
+    }
     const { queue, tracker } = this.client;
     if (queue.length + tracker.unresolvedCount + batch.actions.length > maxPendingOrderCount) {
       throw new RangeError(`more than ${maxPendingOrderCount} orders would be unresolved, which is the limit`);

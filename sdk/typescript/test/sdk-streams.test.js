@@ -108,6 +108,17 @@ test("an older amendment does not overwrite the newer one that overtook it", asy
   assert.equal((await readOpenOrders(trader))[0].price, order.price - 2n);
 });
 
+test("X87: a cancel that requires its predecessor is not sent", async (context) => {
+  const trader = await connectTrader(context, devnet, await readKeys(devnet, 0));
+  const order = { clientOrderId: 1n, market: 0 };
+  const options = { requiresPredecessor: true };
+  assert.throws(() => trader.cancelOrder(order, options), /cannot take requiresPredecessor/);
+  assert.throws(
+    () => trader.submitBatch([{ ...order, kind: "cancelOrder" }], options),
+    /cannot take requiresPredecessor/,
+  );
+});
+
 test("an order that requires a refused predecessor is refused", async (context) => {
   const trader = await connectTrader(context, devnet, await readKeys(devnet, 2));
   for (const [leverage, expectedRefusal] of [

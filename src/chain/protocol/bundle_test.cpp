@@ -1,6 +1,7 @@
 #include "protocol/bundle.hpp"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "crypto/bundle_testing.hpp"
 #include "protocol/batch.hpp"
@@ -30,6 +31,20 @@ std::vector<Action> decode_actions(const crypto::SignedBundle& bundle) {
 }
 
 const Action registration{expiry, Register{{make_filled_bytes<32>(), make_filled_bytes<32>()}, {3}}};
+
+TEST(BundleTest, KnownIssueS14TheSlotCountShowsTheSideOfSomeOrders) {
+  size_t revealing_count = 0;
+  for (int id_bit_count = 8; id_bit_count < 64; id_bit_count += 8) {
+    PlaceOrder order{(uint64_t{1} << id_bit_count) - 1, 1, Side::buy, Price(34'650), Size(2'000)};
+    order.expiry_time_ms = 1'800'000'600'001;
+    order.take_profit_price = Price(36'750);
+    order.stop_loss_price = Price(33'250);
+    const size_t buy_slot_count = count_slots(make_action(order));
+    order.side = Side::sell;
+    revealing_count += count_slots(make_action(order)) != buy_slot_count ? 1 : 0;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(revealing_count, 0) << "S14: the slot count depends on the side", "S14: ");
+}
 
 TEST(BundleTest, EveryListOfActionsHasExactlyOneEncoding) {
   const std::vector<std::vector<Action>> lists{

@@ -14,7 +14,7 @@ namespace tuvalo::client {
 // `predecessor_not_sent`: only from Trader, whose submissions fail asynchronously.
 TUVALO_NAMED_ENUM(SubmitError, not_ready, unknown_account, invalid_expiry, wrong_signer, duplicate_order,
                   too_many_pending_orders, stream_position_out_of_order, unsupported_protocol_version,
-                  invalid_bundle_size, invalid_operation, predecessor_not_sent)
+                  invalid_bundle_size, invalid_operation, predecessor_not_sent, cancel_cannot_require_predecessor)
 using SubmitResult = Result<protocol::OrderId, SubmitError>;
 using BatchResult = Result<std::vector<protocol::OrderId>, SubmitError>;
 
@@ -74,7 +74,8 @@ class Client {
   [[nodiscard]] virtual std::optional<protocol::StreamPosition> take_stream_position(
       const protocol::AccountId& account, bool requires_predecessor = false) = 0;
   // Sets `action.stream` as take_stream_position() does, and raises `expiry.height` to that of the actions that it
-  // awaits, so that it cannot pass one that is pre-confirmed. Returns false if the account was not added.
+  // awaits, so that it cannot pass one that is pre-confirmed. Returns false if the account was not added, or for
+  // an action that submit() would refuse.
   virtual bool assign_stream_position(protocol::AccountAction& action, protocol::Expiry& expiry,
                                       bool requires_predecessor = false) = 0;
   // The expiry that submit() would sign now. Nothing while the state is ClientState::connecting.

@@ -4,6 +4,17 @@
 namespace tuvalo::client {
 namespace {
 
+Result<void, SubmitError> check_operation(const protocol::AccountOperation& operation, bool requires_predecessor) {
+  if (!is_encodable(operation)) return tl::unexpected(SubmitError::invalid_operation);
+  // The chain executes a named cancel first in its block, before the predecessor's outcome is known.
+  if (requires_predecessor && protocol::is_named_cancel(operation))
+    return tl::unexpected(SubmitError::cancel_cannot_require_predecessor);
+  return {};
+}
+
+}  // namespace
+namespace {
+
 using protocol::AccountId;
 
 // About twice what an order with its own signature takes on an idle core.
@@ -75,7 +86,7 @@ std::optional<protocol::StreamPosition> Session::take_stream_position(const Acco
 bool Session::assign_stream_position(protocol::AccountAction& action, protocol::Expiry& expiry,
                                      bool requires_predecessor) {
   const std::optional<AccountIndex> index = context_.find_account_index(action.account);
-  if (!index) return false;
+  if (!index || !check_operation(action.operation, requires_predecessor)) return false;
   bundle_account_actions(*index);
   assign_position(context_.accounts[*index], action, expiry, requires_predecessor);
   return true;
@@ -112,7 +123,7 @@ Result<AccountIndex, SubmitError> Session::check_submission(const AccountId& acc
 Result<void, SubmitError> Session::enqueue(const AccountId& account, const protocol::AccountOperation& operation,
                                            const SubmitOptions& options) {
   const AccountIndex index = TUVALO_TRY(check_submission(account, options.expiry_blocks, 1));
-  if (!is_encodable(operation)) return tl::unexpected(SubmitError::invalid_operation);
+  TUVALO_TRY(check_operation(operation, options.requires_predecessor));
   std::vector<QueuedAction>& queue = context_.accounts[index].queued_actions;
   if (queue.empty()) queued_accounts_.push_back(index);
   queue.push_back({operation, options});
@@ -126,11 +137,11 @@ BatchResult Session::submit_batch(const AccountId& account, std::span<const prot
                                   const BatchOptions& options) {
   if (!crypto::is_valid_slot_count(operations.size())) return tl::unexpected(SubmitError::invalid_bundle_size);
   const AccountIndex index = TUVALO_TRY(check_submission(account, options.expiry_blocks, operations.size()));
-  if (!std::ranges::all_of(operations, is_encodable)) return tl::unexpected(SubmitError::invalid_operation);
   std::vector<QueuedAction> actions;
   actions.reserve(operations.size());
   for (const protocol::AccountOperation& operation : operations) {
     const bool requires_predecessor = options.requires_predecessor && actions.empty();
+    TUVALO_TRY(check_operation(operation, requires_predecessor));
     actions.push_back({operation, {options.first_tag + actions.size(), options.expiry_blocks, requires_predecessor}});
   }
   if (!fits_one_bundle(actions)) return tl::unexpected(SubmitError::invalid_bundle_size);
@@ -172,8 +183,7 @@ Result<UnsignedBundle, SubmitError> Session::prepare_bundle(const AccountId& acc
   const AccountIndex index = TUVALO_TRY(check_submission(account, actions.front().options.expiry_blocks, std::nullopt));
   bundle_account_actions(index);
   if (!is_atomic) actions = actions.first(count_bundled_actions(actions, get_bundling_rules(context_.accounts[index])));
-  if (!std::ranges::all_of(actions, is_encodable, &QueuedAction::operation))
-    return tl::unexpected(SubmitError::invalid_operation);
+  for (const auto& [operation, options] : actions) TUVALO_TRY(check_operation(operation, options.requires_predecessor));
   const Bundle bundle = make_unsigned_bundle(index, encode_actions(index, actions, is_atomic));
   UnsignedBundle prepared{std::move(bundle.contents->bundle), std::vector<protocol::OrderId>(actions.size())};
   std::ranges::transform(bundle.orders, prepared.ids.begin(), &Order::id);

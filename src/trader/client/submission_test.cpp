@@ -20,6 +20,13 @@ TEST_F(SubmissionTest, AnInvalidEnumFailsAloneAndAtOnce) {
   EXPECT_EQ(trader.saved.size(), 2);
 }
 
+TEST_F(SubmissionTest, ACancelThatRequiresItsPredecessorIsRefused) {
+  const auto expected = tl::unexpected(SubmitError::cancel_cannot_require_predecessor);
+  EXPECT_EQ(trader.client->enqueue(account, protocol::CancelOrder{1}, {.requires_predecessor = true}), expected);
+  EXPECT_EQ(trader.client->submit(account, protocol::CancelOrder{1}, {.requires_predecessor = true}), expected);
+  EXPECT_TRUE(trader.client->submit(account, protocol::CancelAll{}, {.requires_predecessor = true}));
+}
+
 TEST_F(SubmissionTest, AConditionalActionExpiresBeforeTheChainCanForgetItsPredecessor) {
   const protocol::Height height = trader.client->get_status().height;
   ASSERT_TRUE(trader.client->take_stream_position(account));
