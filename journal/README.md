@@ -18,7 +18,9 @@ at the time of writing. `make format` generates this index.
 - [Block time when clocks are wrong](decisions/block-time.md)
 - [The bridge contract](decisions/bridge-contract.md)
 - [Holds: the bridge fails closed](decisions/bridge-holds.md)
+- [Replacing the bridge contract](decisions/bridge-migration.md)
 - [The bridge process](decisions/bridge-process.md)
+- [The bridge trusts no single reply](decisions/bridge-trusts-no-single-reply.md)
 - [Browser pages](decisions/browser-pages.md)
 - [A browser reaches validators over Noise and WebSocket](decisions/browser-transport.md)
 - [The build's time](decisions/build-time.md)
@@ -57,6 +59,7 @@ at the time of writing. `make format` generates this index.
 - [Figures from before bundles](decisions/figures-before-bundles.md)
 - [Finality after direct promises](decisions/finality.md)
 - [One flow controller](decisions/flow-control.md)
+- [The price and extent of a forced close](decisions/forced-closes.md)
 - [A table of multiples for each frequent key](decisions/frequent-keys.md)
 - [Freezing protocol versions 1 to 3](decisions/frozen-rules.md)
 - [Old rules leave the live code](decisions/frozen-versions.md)
@@ -67,6 +70,7 @@ at the time of writing. `make format` generates this index.
 - [A burst of 10,000 orders through the gateway](decisions/gateway-burst.md)
 - [A safe retry after a power loss, without a disk wait](decisions/gateway-durability.md)
 - [Where the gateway's added time goes](decisions/gateway-latency.md)
+- [A gateway's lists of orders after a gap](decisions/gateway-lists-after-a-gap.md)
 - [What a gateway's lists say about rows that it lacks](decisions/gateway-list-completeness.md)
 - [One gateway for many accounts](decisions/gateway-many-accounts.md)
 - [Candles, tickers and books for bot frameworks](decisions/gateway-market-data.md)
@@ -185,6 +189,19 @@ at the time of writing. `make format` generates this index.
 - [A9: an unresponsive archive directory kept a validator from exiting](bugs/a9-unresponsive-directory-blocks-exit.md)
 - [A12: the audit assumed the order of registration on another host](bugs/a12-audit-assumes-registration-order.md)
 - [A13: retried registrations counted as another client's orders](bugs/a13-retried-registrations.md)
+- [A14: replacing each disk lost the blocks that an archive lacked](bugs/a14-new-disk-skips-unarchived-heights.md)
+- [A15: a new disk was healthy before it had the account updates](bugs/a15-healthy-before-account-updates.md)
+- [A16: an observer that is the only archive never rebuilds its index](bugs/a16-index-rebuild-stalls-on-pruned-chain.md)
+- [A17: an observer that was restored from a backup never finished its backfill](bugs/a17-restored-observer-never-completes.md)
+- [A18: `archive verify` and `copy` exited with 0 for incomplete archives](bugs/a18-archive-commands-accept-incomplete-archives.md)
+- [A19: after a backfill, an observer showed a paused market as trading](bugs/a19-markets-stay-wrong-after-backfill.md)
+- [A20: a longer retention than the peers' kept `tuvalo status` degraded](bugs/a20-longer-retention-stays-degraded.md)
+- [A21: a second user could not write to a shared archive directory](bugs/a21-shared-archive-has-one-writer.md)
+- [A22: a standby exits although the old host is dead](bugs/a22-standby-exits-although-old-host-is-dead.md)
+- [A23: archives that did not answer delayed a validator's exit](bugs/a23-silent-archive-delays-shutdown.md)
+- [A24: a validator that joined a pruned chain kept `tuvalo status` degraded](bugs/a24-joiner-of-pruned-chain-stays-degraded.md)
+- [A25: replacing each disk lost the heights below an archive's `first_height`](bugs/a25-new-disk-skips-heights-below-first-height.md)
+- [A27: a validator that returns after its peers have pruned keeps `tuvalo status` degraded](bugs/a27-returning-validator-stays-degraded.md)
 - [B1: stolen keys could take a deposit that was not final](bugs/b1-redirected-deposit-paid-before-finality.md)
 - [B2: a reorganization of final blocks lost a deposit without an alarm](bugs/b2-replaced-final-deposit.md)
 - [B3: a thief or an occasional error could postpone a lock past the payment](bugs/b3-errors-postpone-the-lock.md)
@@ -204,6 +221,29 @@ at the time of writing. `make format` generates this index.
 - [B17: bridges that restarted while their validators were down could not hold](bugs/b17-restarted-bridges-cannot-hold.md)
 - [B18: the bridge of a validator that had left held the contract forever once that validator stopped](bugs/b18-stopped-leaver-holds-forever.md)
 - [B19: a forged set dictated the gas of every lock and hold](bugs/b19-forged-set-raises-the-gas-of-a-lock.md)
+- [B20: a log of an orphaned block credited the wrong account](bugs/b20-orphaned-log-credited.md)
+- [B21: an old head reset the timers of a lock](bugs/b21-old-head-resets-timers.md)
+- [B22: a head 35 s old disabled the guard against false deposits](bugs/b22-lag-disables-deficit-guard.md)
+- [B23: a transaction at the fee limit blocked the lock](bugs/b23-fee-cap-blocks-lock.md)
+- [B24: a bridge replaced its operator's pending lock](bugs/b24-bridge-replaces-operators-lock.md)
+- [B25: an outage of the EVM chain used up the dispute period](bugs/b25-outage-uses-up-dispute-period.md)
+- [B26: short checkpoints stalled all withdrawals](bugs/b26-short-checkpoints-stall-withdrawals.md)
+- [B27: `contract deposit` said that nothing was deposited when it was](bugs/b27-already-known-taken-for-refusal.md)
+- [B28: a withdrawal to the contract's own address is never paid (open)](bugs/b28-withdrawal-to-the-contract.md)
+- [B29: an EVM node that lagged by 12 s locked the contract](bugs/b29-lagging-node-locks-contract.md)
+- [B30: a stopped validator's bridge locked again after a recovery](bugs/b30-stale-deficit-locks-after-recovery.md)
+- [B31: a bridge whose directory was deleted held without end](bugs/b31-deleted-directory-holds.md)
+- [B32: the bridge of a leaver that died before its epoch's end held without end](bugs/b32-leaver-holds-for-good.md)
+- [B34: a bridge never caught up under a rate limit](bugs/b34-rate-limit-blinds-bridge.md)
+- [B35: a batch above geth's fee cap stopped all payments](bugs/b35-batch-exceeds-fee-cap.md)
+- [B36: a bridge never restarted on a node that prunes logs](bugs/b36-restart-needs-pruned-logs.md)
+- [B37: a removed final deposit did not lock at once](bugs/b37-removed-deposit-does-not-lock.md)
+- [B38: a leftover allowance blocked deposits of USDT](bugs/b38-leftover-allowance.md)
+- [B39: an empty gas account showed in few status replies](bugs/b39-empty-gas-account-hidden.md)
+- [B40: the log got the API key of `rpc_url`, and a reply's line breaks](bugs/b40-log-gets-api-key.md)
+- [B41: three limits of the lock (open)](bugs/b41-limits-of-the-lock.md)
+- [B42: a bridge whose validator was down denied a paid withdrawal](bugs/b42-stale-bridge-denies-withdrawal.md)
+- [B43: `contract propose-recovery` proposed a retired key](bugs/b43-recovery-installs-retired-key.md)
 - [C1: deliveredHeight ran ahead of the emitted updates](bugs/c1-delivered-height.md)
 - [C2: a stop placed after a fill was not reduce-only](bugs/c2-stop-default.md)
 - [C3: order cancel called an open order not open](bugs/c3-cancel-not-open.md)
@@ -279,6 +319,25 @@ at the time of writing. `make format` generates this index.
 - [C82: a leader's newest batch executed first in its block](bugs/c82-newest-batch-executes-first.md)
 - [C83: the load generator ended while its clients fetched updates](bugs/c83-load-ends-before-recovery.md)
 - [C84: after a halt, orders were reported as sequenced too early](bugs/c84-open-round-moves-back.md)
+- [C85: a sequenced order waited behind a gap in its stream](bugs/c85-sequenced-behind-a-stream-gap.md)
+- [C86: the example maker removed its switch after a refused cancel](bugs/c86-example-disarms-switch.md)
+- [C87: a statement that starts late accepted omitted entries](bugs/c87-first-balance-unchecked.md)
+- [C88: a lagging observer removed entries from a state file](bugs/c88-state-file-loses-entries.md)
+- [C89: a queued order executed after the host was suspended](bugs/c89-queued-order-after-suspension.md)
+- [C90 (partly open): one validator's silent name server blocked a failover](bugs/c90-silent-name-blocks-lookups.md)
+- [C91: close() looped for ever once validators had left](bugs/c91-close-loops.md)
+- [C92: a resumed client could not read in a halt](bugs/c92-resumed-read-in-halt.md)
+- [C93: repeated synchronize calls starved each other](bugs/c93-synchronize-starves.md)
+- [C94: relays and seeds rotated together](bugs/c94-relays-and-seeds-in-lockstep.md)
+- [C95 (partly open): a read was older than the one before](bugs/c95-read-older-than-earlier-read.md)
+- [C96: four errors misled or omitted a result](bugs/c96-misleading-errors.md)
+- [C97: a plain run erased a state file's proof, and a disclosure omitted a market's units](bugs/c97-state-file-loses-proof.md)
+- [C98: a revoked key's refusals were taken for pruning](bugs/c98-revocation-taken-for-pruning.md)
+- [C99: a dependent action ran after a predecessor that was never sent](bugs/c99-dependent-action-after-unsent.md)
+- [C100: an enum value out of range corrupted the C++ client](bugs/c100-invalid-enum-corrupts-client.md)
+- [C101: a new TypeScript client read from before a saved order](bugs/c101-first-read-at-late-validator.md)
+- [C102: a filled order was dropped after a second restart](bugs/c102-filled-order-dropped-after-restarts.md)
+- [C103: timeouts were taken for pruning](bugs/c103-timeouts-taken-for-pruning.md)
 - [D1: a debited withdrawal had no proof](bugs/d1-unprovable-withdrawal.md)
 - [D2: history left with the old validator set](bugs/d2-history-lost-with-the-old-set.md)
 - [D3: the backfill gave up while the only holder was down](bugs/d3-backfill-gave-up.md)
@@ -314,6 +373,14 @@ at the time of writing. `make format` generates this index.
 - [D33: a running node that had lost a file of history stayed healthy](bugs/d33-lost-history-file-stays-healthy.md)
 - [D34: A snapshot from before a result mismatch was stored after it](bugs/d34-snapshot-stored-after-mismatch.md)
 - [D35: the upgrade steps asked for a feeder check that cannot pass](bugs/d35-feeder-check-fails-before-the-upgrade.md)
+- [D36: the finalized height fell after a restart](bugs/d36-finalized-height-falls-after-restart.md)
+- [D37: a corrupt inode stopped a validator that could recover](bugs/d37-corrupt-inode-stops-validator.md)
+- [D38: the block of the reported finalized height got 404](bugs/d38-finalized-height-gets-404.md)
+- [D39: a validator in a crash loop raised no alert](bugs/d39-crash-loop-raises-no-alert.md)
+- [D40: the tarball's HTTPS fails outside Debian](bugs/d40-https-fails-outside-debian.md)
+- [D41: an observer aborted on a validator's data directory](bugs/d41-observer-aborts-on-validator-directory.md)
+- [D42: a kill or a power loss can still lower the finalized height](bugs/d42-kill-lowers-finalized-height.md)
+- [D43: a corrupt inode under `results/` still stopped a validator](bugs/d43-corrupt-inode-of-result-file.md)
 - [F1: the search for refusals flooded overloaded links](bugs/f1-refusal-search-floods-links.md)
 - [F2: one abandoned proposal failed two more rounds](bugs/f2-abandoned-proposal-fails-later-rounds.md)
 - [G1: A failed cancel cancelled the resent order](bugs/g1-failed-cancel-kills-retry.md)
@@ -379,6 +446,18 @@ at the time of writing. `make format` generates this index.
 - [G67: an attached order that had ended was said never to have existed](bugs/g67-ended-attachment-denied.md)
 - [G70: a gateway served an observer's candles across a gap as complete](bugs/g70-observer-candles-across-a-gap.md)
 - [G71: with very many accounts, a healthy disk could count as lagging](bugs/g71-minimum-shares-count-as-overload.md)
+- [G72: a filled order was reported rejected, or an unused id stayed blocked](bugs/g72-filled-order-reported-rejected.md)
+- [G73: an atomic batch cancelled an order that it did not name](bugs/g73-atomic-cancel-ends-another-order.md)
+- [G74: a modify was sent in a halt, and executed after it](bugs/g74-modify-is-sent-in-halt.md)
+- [G75: lists omitted rows with no error](bugs/g75-lists-omit-rows.md)
+- [G76: cancelled orders stayed listed after the barrier](bugs/g76-cancelled-orders-stay-listed.md)
+- [G77: an observer replaced the verified last price](bugs/g77-observer-replaces-last-price.md)
+- [G78: four fields were wrong](bugs/g78-wrong-order-fields.md)
+- [G79: a reload failed after a full disk](bugs/g79-reload-fails-after-full-disk.md)
+- [G80: after validators moved, a gateway lost its candles and could not restart](bugs/g80-gateway-keeps-old-addresses.md)
+- [G81: a valid key was refused, a conflicting id was not, and a quota had the wrong code](bugs/g81-wrong-refusals.md)
+- [G82: a filled sell was reported as a filled buy](bugs/g82-unknown-order-keeps-wrong-terms.md)
+- [G83: an acknowledged order that filled was reported dropped](bugs/g83-filled-order-dropped-after-second-restart.md)
 - [K1: an order was dropped although its leader kept the promise](bugs/k1-stream-wait.md)
 - [K2: A long outage lost trades and invented prices](bugs/k2-outage-loses-trades.md)
 - [K3: Orders stayed unknown in the gateway](bugs/k3-gateway-unknown-orders.md)
@@ -390,7 +469,7 @@ at the time of writing. `make format` generates this index.
 - [K9: a live validator once lacked 7 heights](bugs/k9-seven-missing-heights.md)
 - [K10: a statement could lack its newest entries](bugs/k10-newest-entries.md)
 - [K11: an observer never fetched a missing body again](bugs/k11-missing-bodies.md)
-- [K12 (partly open): ages across a suspension or a restart in a halt](bugs/k12-age-after-suspension.md)
+- [K12: ages across a suspension or a restart in a halt](bugs/k12-age-after-suspension.md)
 - [K13: one validator decided a read, and could withhold a fill](bugs/k13-unproven-reads.md)
 - [K14: an unregistered account's refusal was reported as a drop](bugs/k14-unregistered-refusal.md)
 - [K15: a peer could pass a version 1 update off as padding](bugs/k15-version-1-padding.md)
@@ -420,6 +499,23 @@ at the time of writing. `make format` generates this index.
 - [K42: a stuck lane accused its honest clients](bugs/k42-stuck-lane-accuses-clients.md)
 - [K43: orders expired while one block executed](bugs/k43-slow-block-expires-orders.md)
 - [K44: pre-confirmed orders had no outcome when a load ended (open, not reproduced)](bugs/k44-orders-without-an-outcome-once.md)
+- [K45: a halt never ends over a slow link](bugs/k45-halt-never-ends-on-slow-link.md)
+- [K46: a snapshot never arrives over a slow link](bugs/k46-slow-link-never-downloads-snapshot.md)
+- [K47: the backfill never ends over a slow link](bugs/k47-slow-link-never-backfills.md)
+- [K48: an observer never catches up over a slow link](bugs/k48-observer-never-catches-up.md)
+- [K49: pressure outlasts the halt that caused it](bugs/k49-pressure-outlasts-halt.md)
+- [K50: a paused validator understated its block's age](bugs/k50-age-too-low-after-pause.md)
+- [K51: slow disks under a quarter of stake slowed the whole chain (open)](bugs/k51-slow-disks-lower-the-block-rate.md)
+- [K52: an invalid signature delays finality by a copy of the state (open)](bugs/k52-rollback-copies-the-state.md)
+- [K53: one taker's large orders get other traders refused (open)](bugs/k53-windows-count-orders-not-work.md)
+- [K54: an observer with verify_proofs stops 150 ms from the validators](bugs/k54-verifying-observer-stops-at-distance.md)
+- [K55: a distant bootstrap_url never fills a lost gap](bugs/k55-distant-bootstrap-url.md)
+- [K56: a distant observer calls a live chain stalled](bugs/k56-distant-observer-reports-halts.md)
+- [K57: a longer path with jitter causes lasting refusals (open)](bugs/k57-jitter-hides-a-longer-path.md)
+- [K65: a snapshot is replaced before its download ends](bugs/k65-snapshot-replaced-during-download.md)
+- [K66: epoch proofs are requested again with every status](bugs/k66-epoch-proofs-requested-with-every-status.md)
+- [K67: after a pause, a lost request for a block is repeated only after half of the pause](bugs/k67-block-fetch-waits-after-pause.md)
+- [K68: consensus fills a slow link with copies of blocks](bugs/k68-block-fetches-fill-slow-link.md)
 - [L1: byte rates near zero were accepted](bugs/l1-byte-rates-starve-the-node.md)
 - [L2: `tuvalo check` refused histories of release 0.1.0](bugs/l2-first-history-format.md)
 - [L3: a gateway order of release 0.3.0 executed twice](bugs/l3-counter-ids-execute-twice.md)
@@ -445,6 +541,16 @@ at the time of writing. `make format` generates this index.
 - [S7: the feeder logged a source's API key](bugs/s7-feeder-logs-url.md)
 - [S8: a viewer key that others could read was accepted](bugs/s8-viewer-key-mode.md)
 - [S9: a dotted TOML key crashed disclosure verify](bugs/s9-dotted-toml-key.md)
+- [S10: one HTTP reply takes gigabytes](bugs/s10-reply-exhausts-memory.md)
+- [S11: a small segment exhausted a validator's memory](bugs/s11-segment-exhausts-memory.md)
+- [S12: one seed's frame exhausted a client's memory](bugs/s12-decoded-frame-exhausts-memory.md)
+- [S13: a proof of completeness showed the observer the reader's addresses](bugs/s13-proof-start-shows-last-entry.md)
+- [S14: the public order count shows the side of some orders](bugs/s14-order-count-shows-side.md)
+- [S15: a delegated key locked out the account key](bugs/s15-delegated-key-locks-out-account-key.md)
+- [S16: a client with no key blocked votes, status and statements](bugs/s16-keyless-client-blocks-votes.md)
+- [S17: requests without a key delayed a signed cancel by 20 s](bugs/s17-keyless-requests-delay-cancel.md)
+- [S18: a maker's fee showed that its counterparty was being liquidated](bugs/s18-maker-learns-of-liquidation.md)
+- [S19: counts showed the number of traders, an action's kind and bundle counts (partly open)](bugs/s19-counts-show-traders-and-kinds.md)
 - [T1: the simulator judged only the promises that an SDK reported](bugs/t1-simulator-promises.md)
 - [T2: `tuvalo check` could not see K1](bugs/t2-audit-promises.md)
 - [T3: scenarios that had found failures were in no test](bugs/t3-lost-scenarios.md)
@@ -463,6 +569,7 @@ at the time of writing. `make format` generates this index.
 - [T16: the slashing test raced with the end of the epoch](bugs/t16-offender-signed-the-absence.md)
 - [T17: a planted violation lay in blocks that the audit could not check](bugs/t17-planted-violation-without-witnesses.md)
 - [T18: a validator had answered the probe before the test silenced it](bugs/t18-probe-before-the-silence.md)
+- [T19: no check stated what a trader is guaranteed](bugs/t19-no-check-of-what-a-trader-is-owed.md)
 - [V1: no drop proofs after a consensus key rotation](bugs/v1-drop-proofs-after-key-rotation.md)
 - [V2: late votes locked governance](bugs/v2-late-votes-lock-governance.md)
 - [V3: a market vote undid a passed change](bugs/v3-market-vote-reverts-change.md)
@@ -521,6 +628,15 @@ at the time of writing. `make format` generates this index.
 - [V62: the HTTP client took a reply with status 103 for the final one](bugs/v62-informational-reply-taken-as-final.md)
 - [V63: a burst of idle connections got a prompt client refused](bugs/v63-accept-batch-fills-the-connection-table.md)
 - [V64: two validators that dialled each other at once lost both connections](bugs/v64-simultaneous-dials-lose-both.md)
+- [V65: one unstable source vetoed any number of right ones](bugs/v65-unstable-source-vetoes-majority.md)
+- [V66: one source with huge timestamps stalled the feeder](bugs/v66-huge-timestamp-stalls-feeder.md)
+- [V67: a version started on a dead validator's report, and the chain halted](bugs/v67-upgrade-counts-dead-supporter.md)
+- [V68: validators that had not moved to their new addresses halted the chain](bugs/v68-unmoved-validators-halt-chain.md)
+- [V69: unbonding took an epoch more than documented](bugs/v69-unbonding-takes-extra-epoch.md)
+- [V70: a validator on an empty disk acknowledged the next key, and the chain halted for good](bugs/v70-empty-disk-acknowledges-epoch-key.md)
+- [V75: a retired consensus key got the secret of its successor's first epoch](bugs/v75-retired-key-gets-next-secret.md)
+- [V76: with a bridge, each unbond delayed all earlier ones](bugs/v76-later-unbond-delays-earlier-one.md)
+- [V77: the first fix of V65 let two frozen sources outvote a live one again](bugs/v77-frozen-sources-outvote-again.md)
 - [W1: The ticket executed a resent order twice](bugs/w1-ticket-repeats-order.md)
 - [W2: The error of a repeated request was shown as a refusal](bugs/w2-browser-repeats-request.md)
 - [W3: An unresolved id swallowed a later order](bugs/w3-unresolved-id-swallows-order.md)
@@ -547,7 +663,17 @@ at the time of writing. `make format` generates this index.
 - [W30: An order had wrong fill totals after skipped updates](bugs/w30-fills-after-skipped-updates.md)
 - [W31: A damaged record locked the trader out, and a failed write had no explanation](bugs/w31-damaged-record.md)
 - [W32: Saving a trade-only key overwrote the saved phrase](bugs/w32-trade-key-replaces-saved-secret.md)
-- [W35: a double click on the trading page cancelled a second order (open, not reproduced)](bugs/w35-double-click-cancels-twice.md)
+- [W35: a double click on the trading page cancelled a second order](bugs/w35-double-click-cancels-twice.md)
+- [W36: Sign out left the account open in other tabs](bugs/w36-sign-out-leaves-other-tabs.md)
+- [W37: the trading page said nothing of a liquidation](bugs/w37-liquidation-is-not-shown.md)
+- [W38: a second press after a partial close sold the whole size again](bugs/w38-partial-close-repeats-whole-size.md)
+- [W39: two taps on Cancel cancelled two orders](bugs/w39-two-taps-cancel-two-orders.md)
+- [W40: the page followed the wallet's account silently, and prompted the wrong wallet](bugs/w40-wallet-changes-silently.md)
+- [W41: the progress of deposits and withdrawals was guessed](bugs/w41-transfer-progress-is-guessed.md)
+- [W42: the page showed a wrong size, reason and market, and no fee](bugs/w42-page-shows-wrong-details.md)
+- [W43: the page showed libraries' messages, and left states unnamed](bugs/w43-page-uses-unclear-words.md)
+- [W44: a reload after an upgrade ran the old script](bugs/w44-reload-runs-old-script.md)
+- [W50: a revoked key got the notice of pruned updates](bugs/w50-revoked-key-gets-pruning-notice.md)
 - [X1: a price gap in two markets killed every validator](bugs/x1-overdrawn-budget.md)
 - [X2: the insurance fund went negative, and no later snapshot loaded](bugs/x2-negative-fund.md)
 - [X2: snapshots that could not be loaded replaced those that could](bugs/x2-unloadable-snapshots.md)
@@ -621,3 +747,25 @@ at the time of writing. `make format` generates this index.
 - [X70: an entry outlived its stop-loss](bugs/x70-entry-outlives-its-stop-loss.md)
 - [X71: a change of an entry ignored its attached orders](bugs/x71-changed-entry-ignores-its-attachments.md)
 - [X72: the failed checks of many accounts stalled a block](bugs/x72-failed-checks-have-no-block-limit.md)
+- [X73: a move took all equity of an account that the book had made solvent](bugs/x73-solvent-account-deleveraged.md)
+- [X74: the last groups of a block's budget were deleveraged while bids rested](bugs/x74-last-groups-of-a-block-are-deleveraged.md)
+- [X75: a higher margin rate took all equity with no price move](bugs/x75-margin-vote-takes-all-equity.md)
+- [X76: a pause kept a gain from before the position existed](bugs/x76-pause-keeps-profit-never-earned.md)
+- [X77: an isolated order's fill charged a gap to the cross balance](bugs/x77-isolated-fill-charges-gap.md)
+- [X78: the margin check blocked a protective stop for good](bugs/x78-margin-check-blocks-stop.md)
+- [X79: a due stop did not fire before a liquidation in a move](bugs/x79-due-stop-skipped-before-liquidation.md)
+- [X80: a sequenced cancel lost to a stop of its own block](bugs/x80-cancel-loses-to-stop-of-its-block.md)
+- [X81: at the cap on open interest, a bid that could not fill blocked every ask](bugs/x81-unfillable-bid-blocks-asks-at-cap.md)
+- [X82: a resting order opened a position in a delisted market](bugs/x82-resting-order-opens-in-delisted-market.md)
+- [X83: one owner's fired stops delayed another trader's](bugs/x83-fired-stops-starve-other-stop.md)
+- [X84: accounts that waited for liquidity kept another from being liquidated](bugs/x84-waiting-accounts-starve-liquidation.md)
+- [X85: the liquidation price counted funding that was not charged yet](bugs/x85-liquidation-price-counts-deferred-funding.md)
+- [X86: a revoked key's dead-man switch cancelled the owner's later stop](bugs/x86-revoked-key-switch-cancels-later-stop.md)
+- [X87: a cancel ignored `requires_predecessor`](bugs/x87-cancel-ignores-requires-predecessor.md)
+- [X88: a stop got predecessor_failed although its entry had filled](bugs/x88-predecessor-forgotten.md)
+- [X89: a read listed an order with terms that it was not given (partly open)](bugs/x89-listed-order-has-wrong-terms.md)
+- [X90: a hedge lost all equity after one leg was deleveraged (partly open)](bugs/x90-deleveraged-hedge-loses-everything.md)
+- [X91: an isolated reversal kept the old margin and profit at risk](bugs/x91-isolated-reversal-keeps-old-margin.md)
+- [X92: a larger isolated position used up its spare margin](bugs/x92-isolated-increase-moves-no-margin.md)
+- [X93: a stop that would reverse a position closed nothing](bugs/x93-reversing-stop-closes-nothing.md)
+- [X94: a wrong mark set the hour's funding although it was paused](bugs/x94-paused-wrong-mark-sets-funding.md)

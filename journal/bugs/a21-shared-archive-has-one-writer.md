@@ -8,4 +8,6 @@
 
 **Fix.** It only adds permissions, and a directory is writable by its group if its parent is, has that group and is not sticky.
 
+A second tester found that mode 775 is not enough for users with different primary groups (A26). That is what the setgid bit is for, and the manual now names mode 2775.
+
 **Test.** `PosixFileSystem.APublicDirectoryIsWritableByTheGroupThatSharesItsParent`.

@@ -9,7 +9,6 @@
 **Fix.** A clean stop stores the queued blocks and syncs. A start takes the whole, checksummed heights that follow the manifest, and writes them again, because after a failed sync a readable page may never reach the disk.
 The HTTP API reports the highest height that was ever certified here, and state reads wait until the replay has reached it.
 
-**What remains.** A power loss can take the last second, and a kill the block that was being stored. The validator then says `catching_up` until it hears a quorum, which holds those blocks. A sync before each report would
-put five `fdatasync` calls and a rename on the path to finality.
+**What remains** is [D42](d42-kill-lowers-finalized-height.md).
 
 **Test.** `RestartInHaltTest.KeepsTheCertifiedHeight`, for a clean stop with a power loss after it, and for a kill.

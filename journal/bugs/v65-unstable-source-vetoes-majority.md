@@ -6,7 +6,8 @@
 
 **Cause.** The fix of [V52](v52-frozen-sources-outvote-live-one.md) required the majority to change after the dissenter took its price, and each move of the dissenter started that anew.
 
-**Fix.** A source outvotes another if it has changed in this round, or since that one began to dissent. The record of every pair's earlier prices is deleted.
+**Fix.** A source also outvotes another if it has changed in this round, or in the last three while that one was already dissenting. The record of every pair's earlier prices is replaced by one anchor per source.
+The first fix had no limit of three rounds, which caused [V77](v77-frozen-sources-outvote-again.md).
 
 | Option | Result, by reasoning |
 |---|---|
@@ -14,8 +15,7 @@
 | One veto per source and minute | The source that leads in a crash spends its veto, and two that then freeze outvote it |
 | **Chosen** | A live majority is never vetoed |
 
-**Cost.** Two sources that freeze just after a change set the price in that one round, when it is at most a round old. And while a source stays wrong, two others that freeze outvote it even if it becomes the only right one.
-Each looks exactly like two right sources and a wrong one, so no rule can serve both. `SourcesOutvoteAnotherOnlyAfterTheyChange` demanded no price in those two rounds, which prescribed this bug. It now expects the price
-there, and still expects none in the round after the freeze, or once the dissenter has agreed again. The process tests of V52 and V61 are unchanged.
+**Cost.** Sources that freeze set the price for up to four rounds from their last change, which is 2 s. The first of them looks exactly like two right sources and a wrong one, so no rule can serve both.
+`SourcesOutvoteAnotherOnlyAfterTheyChange` demanded no price in that round, which prescribed this bug. It now expects the price there and none in the next, and its last check comes after the three rounds. The process tests of V52 and V61 are unchanged.
 
 **Test.** `PriceAgreementTest.ALiveAndRightMajorityGivesItsPriceInEveryRoundWhateverTheOthersDo`: 100,000 rounds with minorities that are late, frozen, down, alternating, slightly wrong or huge.

@@ -30,6 +30,11 @@ class Archiver {
   // `first_held_height`. Returns whether it advanced, so that more may remain.
   bool run_step(protocol::Height tip, protocol::Height first_held_height = {});
 
+  // See SegmentArchive::set_stop_token(). Call it on the thread of run_step().
+  void set_stop_token(const std::stop_token& stop_token) {
+    for (Target& target : targets_) target.archive.set_stop_token(stop_token);
+  }
+
   ArchiverProgress get_progress() const;
 
  private:

@@ -154,6 +154,22 @@ TEST_F(ArchiverTest, AnUnresponsiveDirectoryIsAnErrorAndBlocksNoOtherArchive) {
   const std::fstream unblocking_writer(path);
 }
 
+TEST_F(ArchiverTest, AStopEndsTheWaitForASilentServer) {
+  std::stop_source stop_source;
+  std::promise<void> reply_permit;
+  const auto transport = [stop_source, permit = reply_permit.get_future().share()](auto, auto,
+                                                                                   auto) -> Result<net::HttpResponse> {
+    stop_source.request_stop();
+    permit.wait();
+    return net::HttpResponse{404};
+  };
+  Archiver archiver(get_genesis_committee(chain_), *chain_.results, {{"http://archive", transport}}, retention_blocks);
+  archiver.set_stop_token(stop_source.get_token());
+  EXPECT_FALSE(archiver.run_step(chain_.get_height()));
+  EXPECT_EQ(archiver.get_progress().first_kept_height, Height(1));
+  reply_permit.set_value();
+}
+
 // A new observer takes the proof of a segment's first epoch from that segment, and refuses it without a valid one.
 TEST_F(ArchiverTest, VerifyChecksTheProofOfASegmentsFirstEpoch) {
   run({open_directory("/first")});

@@ -52,17 +52,29 @@ StorageResult<> write_segment_file(storage::FileSystem& file_system, const Path&
 }  // namespace
 
 template <class Value>
-StorageResult<Value> SegmentArchive::access_directory(
-    std::function<StorageResult<Value>(storage::FileSystem&)> access) {
-  if (!last_access_.valid() || last_access_.wait_for(0s) == std::future_status::ready) {
+StorageResult<Value> SegmentArchive::run_detached(std::function<StorageResult<Value>()> access, Duration timeout) {
+  constexpr Duration stop_poll_interval = 100ms;
+  if (!stop_token_.stop_requested() &&
+      (!last_access_.valid() || last_access_.wait_for(0s) == std::future_status::ready)) {
     const auto result = std::make_shared<std::optional<StorageResult<Value>>>();
-    std::packaged_task<void()> task(
-        [result, access = std::move(access), file_system = file_system_] { *result = access(*file_system); });
+    std::packaged_task<void()> task([result, access = std::move(access)] { *result = access(); });
     last_access_ = task.get_future();
     std::thread(std::move(task)).detach();
-    if (last_access_.wait_for(timeout_) == std::future_status::ready) return std::move(**result);
+    for (Duration remaining = timeout; remaining > 0us && !stop_token_.stop_requested();
+         remaining -= stop_poll_interval) {
+      if (last_access_.wait_for(std::min(remaining, stop_poll_interval)) == std::future_status::ready)
+        return std::move(**result);
+    }
   }
-  return make_storage_error(ErrorKind::fatal, "{} has not answered within {} ms", name_, timeout_ / 1ms);
+  if (stop_token_.stop_requested()) return make_storage_error(ErrorKind::fatal, "this node is stopping");
+  return make_storage_error(ErrorKind::fatal, "{} has not answered within {} ms", name_, timeout / 1ms);
+}
+
+template <class Value>
+StorageResult<Value> SegmentArchive::access_directory(
+    std::function<StorageResult<Value>(storage::FileSystem&)> access) {
+  return run_detached<Value>([access = std::move(access), file_system = file_system_] { return access(*file_system); },
+                             timeout_);
 }
 
 SegmentArchive::SegmentArchive(storage::FileSystem& file_system, const ArchiveLocation& location, Duration timeout)
@@ -90,11 +102,15 @@ StorageResult<Bytes> SegmentArchive::read_file(Height first_height) {
   const std::string path = get_path(first_height);
   if (is_directory())
     return access_directory<Bytes>([path](auto& file_system) { return read_segment_file(file_system, path); });
-  const Result<net::HttpResponse> response = transport_("GET", "/" + format_segment_path(first_height), {});
-  if (!response) return make_storage_error(ErrorKind::fatal, "cannot read {}: {}", path, response.error().message);
-  if (response->status == 200) return Bytes(response->body.begin(), response->body.end());
-  return make_storage_error(response->status == 404 ? ErrorKind::missing : ErrorKind::fatal, "{} returned status {}",
-                            path, response->status);
+  const auto fetch_file = [path, first_height, transport = transport_]() -> StorageResult<Bytes> {
+    const Result<net::HttpResponse> response = transport("GET", "/" + format_segment_path(first_height), {});
+    if (!response) return make_storage_error(ErrorKind::fatal, "cannot read {}: {}", path, response.error().message);
+    if (response->status == 200) return Bytes(response->body.begin(), response->body.end());
+    return make_storage_error(response->status == 404 ? ErrorKind::missing : ErrorKind::fatal, "{} returned status {}",
+                              path, response->status);
+  };
+  // The transport has its own timeout.
+  return stop_token_.stop_possible() ? run_detached<Bytes>(fetch_file, Duration::max()) : fetch_file();
 }
 
 StorageResult<Segment> SegmentArchive::read_segment(const protocol::ChainId& chain_id, Height first_height) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <future>
+#include <stop_token>
 
 #include "api/api_client.hpp"
 #include "segments/archive_location.hpp"
@@ -20,6 +21,8 @@ class SegmentArchive {
   // The group of ArchiveLocation::first_height.
   uint64_t get_first_group() const { return first_group_; }
   bool is_directory() const { return file_system_ != nullptr; }
+  // Once a stop is requested, a call that waits for the archive fails within a tenth of a second.
+  void set_stop_token(std::stop_token stop_token) { stop_token_ = std::move(stop_token); }
 
   // Decodes the segment that starts at `first_height`, and does not verify it. ErrorKind::damaged means that a valid
   // file may replace this one, and ErrorKind::fatal that the archive is unreachable, of another chain or of a later
@@ -46,6 +49,8 @@ class SegmentArchive {
   // Calls `access` on another thread, because a call to a network file system may never return. It may outlive this
   // object. After a timeout, later calls fail at once until it has returned.
   template <class Value>
+  StorageResult<Value> run_detached(std::function<StorageResult<Value>()> access, Duration timeout);
+  template <class Value>
   StorageResult<Value> access_directory(std::function<StorageResult<Value>(storage::FileSystem&)> access);
 
   std::string name_;
@@ -54,6 +59,7 @@ class SegmentArchive {
   api::ApiClient::Transport transport_;
   Duration timeout_{};
   std::shared_future<void> last_access_;
+  std::stop_token stop_token_;
 };
 
 std::vector<SegmentArchive> open_archives(std::span<const ArchiveLocation> locations);

@@ -50,8 +50,10 @@ StorageResult<std::optional<uint32_t>> HeightLog::read_heights_per_file(FileSyst
   const std::vector<uint64_t> first_heights = TUVALO_TRY(list_numbered_files(file_system, directory, file_suffix));
   for (const uint64_t first_height : first_heights) {
     const Path path = directory / format_numbered_name(first_height, file_suffix);
-    const FilePtr file = TUVALO_TRY(file_system.open_file(path, OpenMode::existing));
-    StorageResult<FileHeader> header = read_header(*file, path);
+    StorageResult<FileHeader> header =
+        file_system.open_file(path, OpenMode::existing).and_then([&](const FilePtr& file) {
+          return read_header(*file, path);
+        });
     if (has_error(header, ErrorKind::damaged)) continue;
     if (const uint64_t count = TUVALO_TRY(header).height_count; is_valid_height_count(count)) return count;
   }
@@ -62,7 +64,9 @@ StorageResult<RangeSet> HeightLog::scan_heights() const {
   const std::vector<uint64_t> first_heights = TUVALO_TRY(list_numbered_files(file_system_, directory_, file_suffix));
   RangeSet heights;
   for (const uint64_t first_height : first_heights) {
-    const FilePtr file = TUVALO_TRY(file_system_.open_file(get_path(first_height), OpenMode::existing));
+    StorageResult<FilePtr> opened = file_system_.open_file(get_path(first_height), OpenMode::existing);
+    if (has_error(opened, ErrorKind::damaged)) continue;
+    const FilePtr file = TUVALO_TRY(std::move(opened));
     TUVALO_TRY(file->sync());
     for (uint64_t height = first_height; height < first_height + heights_per_file_; ++height) {
       if (read_entry(*file, height)) heights.insert(height);
@@ -79,7 +83,12 @@ StorageResult<HeightLog::WritableFile*> HeightLog::open_writable(uint64_t height
   TUVALO_TRY(check_file(file_number));
   const Path path = get_path(height);
   TUVALO_TRY(file_system_.create_directory(directory_));
-  FilePtr file = TUVALO_TRY(file_system_.open_file(path, OpenMode::create));
+  StorageResult<FilePtr> opened = file_system_.open_file(path, OpenMode::create);
+  if (!opened && has_error(file_system_.open_file(path, OpenMode::existing), ErrorKind::damaged)) {
+    TUVALO_TRY(file_system_.replace_file(path, {}));
+    opened = file_system_.open_file(path, OpenMode::create);
+  }
+  FilePtr file = TUVALO_TRY(std::move(opened));
   const uint64_t size = TUVALO_TRY(file->get_size());
   StorageResult<FileHeader> header = read_header(*file, path);
   if (has_error(header, ErrorKind::damaged)) {

@@ -1,7 +1,7 @@
 // Decides one market's price from its sources' prices. The result is a median, and exists only if more than half of the
 // sources, and at least `min_source_count`, lie within `max_deviation_bps` of it. One wrong source can therefore move
 // the result only toward the other sources' prices, or between them. A source may be frozen, so it outvotes
-// another only if it has changed in this round, or since that one began to dissent.
+// another only if it has changed since that one took its price, or so recently that its own price must be current.
 #pragma once
 
 #include <map>
@@ -40,12 +40,17 @@ class PriceAgreement {
     uint64_t reply_round = 0;
     uint64_t change_round = 0;                // the latest with another revision than the round before
     std::optional<uint64_t> dissent_round{};  // from which each of its replies has disagreed with the median
+    // Since `anchor_round` it has replied in each round, near this price, and that has disagreed with the median.
+    double anchor_usd = 0;
+    uint64_t anchor_round = 0;
   };
 
   void record_samples(std::span<const PriceSample> samples);
   void record_dissent(std::span<const PriceSample> samples, double median);
+  using OutvoteRule = bool (PriceAgreement::*)(const PriceSample& voter, const PriceSample& dissenter) const;
+  bool has_changed_since(const PriceSample& voter, const PriceSample& dissenter) const;
   bool can_outvote(const PriceSample& voter, const PriceSample& dissenter) const;
-  bool has_majority(std::span<const PriceSample> votes, double median) const;
+  bool has_majority(std::span<const PriceSample> votes, double median, OutvoteRule rule) const;
 
   AgreementRules rules_;
   double last_usd_;

@@ -68,14 +68,21 @@ TEST(PriceAgreementTest, SourcesOutvoteAnotherOnlyAfterTheyChange) {
   ASSERT_EQ(decide_freezable_price(agreement, {100, 100, 100}), 100);
   // They were live in this round, and may have frozen just after it.
   EXPECT_EQ(decide_freezable_price(agreement, {100.1, 100.1, 110}), 100.1);
-  EXPECT_EQ(decide_freezable_price(agreement, {100.1, 100.1, 110.05}), std::nullopt);
+  EXPECT_EQ(decide_freezable_price(agreement, {100.1, 100.1, 110}), std::nullopt);
   EXPECT_EQ(decide_freezable_price(agreement, {100.2, 100.1, 110.1}), std::nullopt);
   EXPECT_EQ(decide_freezable_price(agreement, {100.2, 100.2, 110.2}), 100.2);
-  // A quiet market keeps its price until the outlier has agreed again.
-  EXPECT_EQ(decide_freezable_price(agreement, {100.2, 100.2, 110.3}), 100.2);
-  EXPECT_EQ(decide_freezable_price(agreement, {100.2, 100.2, 112}), 100.2);
-  EXPECT_EQ(decide_freezable_price(agreement, {100.2, 100.2, 100.3}), 100.2);
+  // A quiet market keeps its price until the outlier moves by more than max_deviation_bps.
+  for (const double usd : {110.3, 110.4, 110.3})
+    EXPECT_EQ(decide_freezable_price(agreement, {100.2, 100.2, usd}), 100.2);
   EXPECT_EQ(decide_freezable_price(agreement, {100.2, 100.2, 112}), std::nullopt);
+}
+
+TEST(PriceAgreementTest, SourcesThatFreezeOutvoteAMovingOneForThreeMoreRoundsAtMost) {
+  PriceAgreement agreement({}, 100);
+  ASSERT_EQ(decide_freezable_price(agreement, {100, 100, 100}), 100);
+  ASSERT_EQ(decide_freezable_price(agreement, {100, 100, 98}), std::nullopt);
+  for (const double usd : {96, 94, 92, 90}) EXPECT_EQ(decide_freezable_price(agreement, {98, 98, usd}), 98);
+  for (const double usd : {88, 90, 90, 92}) EXPECT_EQ(decide_freezable_price(agreement, {98, 98, usd}), std::nullopt);
 }
 
 TEST(PriceAgreementTest, ALiveAndRightMajorityGivesItsPriceInEveryRoundWhateverTheOthersDo) {

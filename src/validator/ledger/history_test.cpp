@@ -1,4 +1,5 @@
 // Backfill, and the status that tells an operator when the next disk may be replaced.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "ledger/cluster_testing.hpp"
@@ -113,6 +114,17 @@ TEST_F(HistoryTest, HeightsCountAsHeldUntilEveryMemberHasDeniedThem) {
   ASSERT_TRUE(cluster.run_until([&] { return !get_history().is_backfilling; }, 120s));
   EXPECT_GT(get_history().first_held_height, Height(1));
   EXPECT_EQ(get_history().first_held_height, get_history().start_height);
+}
+
+TEST_F(HistoryTest, KnownIssueD42AKillLosesTheHeightsThatWaitToBeWritten) {
+  cluster.run_to_height(40);
+  validator.archive_runner.delay = 200ms;
+  cluster.run_for(500ms);
+  const Height height = validator.ledger->get_status().certified_height;
+  validator.kill();
+  validator.start();
+  const bool is_stored = validator.ledger->get_result_store().get_certificate(height).has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_stored) << "D42: the certified height is lost", "D42: ");
 }
 
 // The parameter is whether the stop is clean, and a power loss follows it.

@@ -29,6 +29,7 @@ void HistoryKeeper::run_until_stopped(const std::stop_token& stop_token) {
   std::mutex mutex;
   std::unique_lock lock(mutex);
   std::condition_variable_any stop_signal;
+  archiver_.set_stop_token(stop_token);
   while (!stop_token.stop_requested()) {
     disk_forecast_.update(clock_.get_now());
     const uint64_t old_error_count = archiver_.get_progress().error_count;
