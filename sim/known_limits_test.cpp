@@ -53,7 +53,7 @@ TEST_F(KnownLimitsTest, KnownIssueK57ALongerPathWithJitterCausesRefusals) {
   add_generator(1).enable_bundles(4);
   const auto run_with_jitter = [&](Duration duration) {
     for (const Instant end_time = get_now() + duration; get_now() < end_time; run_for(20ms))
-      cluster->fabric.edit_conditions(distant_host).extra_delay = 150ms + cluster->scheduler.draw(0ms, 30ms);
+      cluster->fabric.edit_conditions(distant_host).extra_delay = 150ms + cluster->scheduler.draw(0ms, 60ms);
   };
   set_rates(1'500);
   run_with_jitter(2s);
