@@ -30,9 +30,7 @@ bool AlarmDetector::is_overdue(const Observations& observations, const Checkpoin
   const ContractState& contract = *observations.contract;
   if (contract.head.time_s + contract.summary.dispute_s * 3 / 4 < checkpoint.payout_time_s) return false;
   if (stored_roots_.contains(checkpoint.root)) return false;
-  if (checkpoint.withdrawal_count > observations.log.get_count() ||
-      observations.log.compute_root(checkpoint.withdrawal_count) != checkpoint.root)
-    return true;
+  if (!observations.log.has_root(checkpoint.withdrawal_count, checkpoint.root)) return true;
   stored_roots_.insert(checkpoint.root);
   return false;
 }
@@ -46,9 +44,11 @@ AlarmDetector::Findings AlarmDetector::compare_checkpoints(const Observations& o
   };
   for (const Checkpoint& checkpoint : observations.contract->history.checkpoints) {
     if (observations.is_genuine(checkpoint)) continue;
-    if (observations.has_validator_state && checkpoint.withdrawal_count <= observations.withdrawal_count)
+    // Its root cannot be computed, so it may be genuine.
+    const bool is_skipped = checkpoint.withdrawal_count < observations.log.get_first_index();
+    if (observations.has_validator_state && !is_skipped && checkpoint.withdrawal_count <= observations.withdrawal_count)
       return {describe(checkpoint)};
-    if (findings.suspicions.empty()) findings.suspicions[describe(checkpoint)] = {};
+    if (findings.suspicions.empty()) findings.suspicions[describe(checkpoint)] = {.is_evidence = !is_skipped};
     bool& is_urgent = findings.suspicions.begin()->second.is_urgent;
     is_urgent = is_urgent || is_overdue(observations, checkpoint);
   }
@@ -73,12 +73,12 @@ AlarmDetector::Findings AlarmDetector::compare_statements(const Observations& ob
     if (observations.sets.contains(set->first)) return {description};
     // An EVM node with an old head shows handovers to sets that the chain has since evicted.
     const bool is_current = is_contract_current || observations.sets.upper_bound(set->first) == observations.sets.end();
-    findings.suspicions[description] = {.is_evm_lag_ruled_out = is_current, .needs_hold = is_current};
+    findings.suspicions[description] = {.is_evidence = is_current, .needs_hold = is_current};
   }
   if (observations.deficit_micro_usd > 0) {
     const bool is_proven = observations.deficit_cause == DeficitCause::missing_funds;
     findings.suspicions[deficit_suspicion] = {
-        .is_evm_lag_ruled_out = is_proven && is_contract_current,
+        .is_evidence = is_proven && is_contract_current,
         .needs_hold = !is_contract_current || observations.deficit_cause != DeficitCause::newer_credits,
         .is_urgent = is_proven};
   }
@@ -115,13 +115,16 @@ Verdict AlarmDetector::judge_observations(const Observations& observations, Vali
         validator_state == ValidatorState::live ||
         (validator_state == ValidatorState::behind && description == deficit_suspicion);
     Timer& timer = alarm_timers_[description];
-    timer.update(suspicion.is_evm_lag_ruled_out && is_validator_lag_ruled_out, now);
+    timer.update(suspicion.is_evidence && is_validator_lag_ruled_out, now);
+    timer.elapsed_time = std::min<TimePoint::duration>(timer.elapsed_time, timeout);
     if (timer.elapsed_time >= timeout) verdict.alarm = description;
     if (suspicion.needs_hold) hold_reason = "this process cannot rule out that " + description;
     if (suspicion.is_urgent) hold_timeout = std::min(timeout / 4, max_urgent_hold_delay);
   }
   // One timer serves all suspicions, because a thief can replace one with the next.
   hold_timer_.update(hold_reason.has_value(), now);
+  // A timer that has expired stops changing, so that it is not stored again.
+  hold_timer_.elapsed_time = std::min<TimePoint::duration>(hold_timer_.elapsed_time, timeout);
   if (hold_timer_.elapsed_time >= hold_timeout) verdict.hold_reason = std::move(hold_reason);
   return verdict;
 }

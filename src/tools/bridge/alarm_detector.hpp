@@ -53,9 +53,9 @@ class AlarmDetector {
   };
 
   struct Suspicion {
-    bool is_evm_lag_ruled_out = true;
-    bool needs_hold = true;  // If false, it will be confirmed or refuted in time for a lock.
-    bool is_urgent = false;  // A payment may depend on it before the hold's timer has run for a quarter.
+    bool is_evidence = true;  // Neither the EVM node's lag nor a lost file explains it.
+    bool needs_hold = true;   // If false, it will be confirmed or refuted in time for a lock.
+    bool is_urgent = false;   // A payment may depend on it before the hold's timer has run for a quarter.
   };
 
   struct Findings {

@@ -77,9 +77,13 @@ HttpResult describe_withdrawal(const SharedState& shared, std::string_view id_te
   const auto behind_error = make_http_error(503, "this process's validator is behind the chain; ask another bridge");
   if (index >= observations.withdrawal_count) {
     if (lacks_checkpoint || !observations.is_validator_live) return behind_error;
+    if (const uint64_t lost_count = observations.log.get_first_index(); lost_count > 0)
+      return make_http_error(
+          503,
+          fmt::format("it is not published yet, or is one of the first {}, which this process has lost", lost_count));
     return make_http_error(404, "no withdrawal with this id is published yet");
   }
-  const protocol::WithdrawalAuthorization& authorization = observations.log.get_authorizations()[index];
+  const protocol::WithdrawalAuthorization& authorization = observations.log.get_authorization(index);
   const std::optional<Checkpoint> checkpoint = observations.find_checkpoint(index);
   const auto [state, call_data] = find_next_step(shared, index, checkpoint);
   if (state == "waiting_for_checkpoint" && lacks_checkpoint) return behind_error;
@@ -108,7 +112,8 @@ HttpResult serve_signatures(SharedState& shared, const std::string& body) {
 HttpResult serve_withdrawals(const Observations& observations, const net::HttpRequest& request) {
   const uint64_t first_index =
       std::min(TUVALO_TRY(api::get_integer_parameter(request, "from")), observations.log.get_count());
-  const auto rest = observations.log.get_authorizations().subspan(first_index);
+  if (first_index < observations.log.get_first_index()) return make_http_error(404, "this process has lost them");
+  const auto rest = observations.log.get_authorizations().subspan(first_index - observations.log.get_first_index());
   const auto page = rest.first(std::min(rest.size(), execution::max_bridge_page_count));
   return api::make_binary_response(std::vector(page.begin(), page.end()));
 }

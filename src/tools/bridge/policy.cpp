@@ -16,12 +16,13 @@ std::optional<Checkpoint> find_largest_checkpoint(const Observations& observatio
 // Whether relaying leaf `index` would earn the fee.
 bool is_rewarded(const Observations& observations, uint64_t index) {
   const ContractState& contract = *observations.contract;
-  const auto amount = static_cast<uint64_t>(observations.log.get_authorizations()[index].amount.value);
+  const auto amount = static_cast<uint64_t>(observations.log.get_authorization(index).amount.value);
   return amount > contract.summary.relay_fee_micro_usd && observations.get_unpaid_amount(index) > 0;
 }
 
 bool has_rewarded_leaf(const Observations& observations, uint64_t first_index) {
-  for (uint64_t index = first_index; index < observations.withdrawal_count; ++index) {
+  for (uint64_t index = std::max(first_index, observations.log.get_first_index());
+       index < observations.withdrawal_count; ++index) {
     if (is_rewarded(observations, index)) return true;
   }
   return false;
@@ -66,7 +67,8 @@ void add_payment_tasks(const Observations& observations, size_t max_batch_count,
   std::vector<uint64_t> new_indexes;
   std::vector<uint64_t> refused_indexes;
   uint64_t available = contract.summary.available_micro_usd;
-  for (uint64_t index = 0; index < checkpoint->withdrawal_count && new_indexes.size() < max_batch_count; ++index) {
+  for (uint64_t index = observations.log.get_first_index();
+       index < checkpoint->withdrawal_count && new_indexes.size() < max_batch_count; ++index) {
     if (!is_rewarded(observations, index)) continue;
     const uint64_t amount = observations.get_unpaid_amount(index);
     // A part of a withdrawal is worth its gas only if it is large.
@@ -109,8 +111,7 @@ bool is_hold_due(const Observations& observations) {
 }  // namespace
 
 bool Observations::is_genuine(const Checkpoint& checkpoint) const {
-  return checkpoint.withdrawal_count <= withdrawal_count &&
-         log.compute_root(checkpoint.withdrawal_count) == checkpoint.root;
+  return checkpoint.withdrawal_count <= withdrawal_count && log.has_root(checkpoint.withdrawal_count, checkpoint.root);
 }
 
 bool Observations::is_genuine(Epoch epoch, const BridgeSet& set) const {
@@ -126,8 +127,7 @@ std::optional<Checkpoint> Observations::find_checkpoint(uint64_t index) const {
 }
 
 uint64_t Observations::get_unpaid_amount(uint64_t index) const {
-  return log.get_authorizations()[index].amount.value -
-         contract->history.get_payment(log.get_leaf(index)).paid_micro_usd;
+  return log.get_authorization(index).amount.value - contract->history.get_payment(log.get_leaf(index)).paid_micro_usd;
 }
 
 Result<> check_statement(const Observations& observations, const Statement& statement) {

@@ -32,6 +32,7 @@ constexpr Duration max_answer_age = 1s;
 constexpr size_t max_peer_page_bytes = size_t{1} << 20;
 constexpr size_t max_peer_retry_count = 50;
 constexpr Duration peer_retry_interval = 100ms;
+constexpr Duration skipped_retry_interval = 10s;
 
 uint64_t get_unix_time_s() { return net::SystemClock().get_wall_time_ms() / 1000; }
 
@@ -304,12 +305,20 @@ Result<> Watcher::attest_deposits(const ContractState& contract, size_t first_in
 Result<bool> Watcher::store_withdrawals(const BridgeView& view) {
   WithdrawalLog& log = shared_.observations.log;
   if (log.get_count() < view.evicted_withdrawals.get_leaf_count()) {
-    TUVALO_TRY(fetch_evicted_withdrawals(view.evicted_withdrawals));
+    const Result<> fetched = fetch_evicted_withdrawals(view.evicted_withdrawals);
+    if (!fetched && ++fetch_failure_count_ < max_fetch_failure_count) return tl::unexpected(fetched.error());
+    fetch_failure_count_ = 0;
+    if (fetched) return false;
+    const std::lock_guard lock(shared_.mutex);
+    shared_.observations.has_validator_state = false;
+    shared_.observations.withdrawal_count = 0;
+    TUVALO_TRY(log.skip_leaves(view.evicted_withdrawals));
     return false;
   }
+  shared_.report_outcome("withdrawals", fetch_skipped_withdrawals());
   const std::lock_guard lock(shared_.mutex);
   TUVALO_TRY(log.append(view.withdrawals));
-  if (log.get_count() < view.withdrawal_count) return false;
+  if (log.get_count() < view.withdrawal_count || view.withdrawal_count < log.get_first_index()) return false;
   if (log.compute_root(view.withdrawal_count) == view.withdrawal_root) return true;
   TUVALO_TRY(discard_withdrawals());
   return make_error("the stored withdrawals do not match the chain's root, and are fetched again");
@@ -339,6 +348,29 @@ Result<> Watcher::fetch_evicted_withdrawals(const crypto::MerkleAccumulator& evi
   }
   return make_error("cannot fetch withdrawals {} to {}, which the chain has evicted: {}", log.get_count(),
                     evicted.get_leaf_count() - 1, cause);
+}
+
+Result<> Watcher::fetch_skipped_withdrawals() {
+  WithdrawalLog& log = shared_.observations.log;
+  if (log.get_first_index() == 0) return {};
+  if (!skipped_withdrawals_.valid() && steady_clock::now() >= skipped_retry_time_) {
+    skipped_withdrawals_ =
+        std::async(std::launch::async, [urls = shared_.list_peer_urls(), skipped = log.get_skipped_tree()] {
+          for (const std::string& url : urls) {
+            if (auto fetched = fetch_from_peer(url, {}, skipped)) return std::move(*fetched);
+          }
+          return std::vector<WithdrawalAuthorization>();
+        });
+  }
+  if (skipped_withdrawals_.valid() && skipped_withdrawals_.wait_for(0s) == std::future_status::ready) {
+    skipped_retry_time_ = steady_clock::now() + skipped_retry_interval;
+    if (std::vector<WithdrawalAuthorization> fetched = skipped_withdrawals_.get(); !fetched.empty()) {
+      const std::lock_guard lock(shared_.mutex);
+      return log.fill_skipped_leaves(std::move(fetched));
+    }
+  }
+  return make_error("no bridge has the first {} withdrawals; restore the file `withdrawals` of any",
+                    log.get_first_index());
 }
 
 void Watcher::prepare_report(const ContractState& contract, const BridgeView& view, const crypto::SigningKey& key) {

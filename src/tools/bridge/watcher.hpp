@@ -2,6 +2,8 @@
 // and keeps the Observations and their alarm current.
 #pragma once
 
+#include <future>
+
 #include "bridge/alarm_detector.hpp"
 #include "bridge/deficit_tracker.hpp"
 #include "bridge/shared_state.hpp"
@@ -12,6 +14,9 @@ namespace tuvalo::bridge {
 // It is the only writer of SharedState::observations and SharedState::membership.
 class Watcher {
  public:
+  // After this many polls in a row in which no peer has the evicted withdrawals, it continues without them.
+  static constexpr size_t max_fetch_failure_count = 100;
+
   Watcher(SharedState& shared, ValidatorClient validator);
 
   // One thread calls it.
@@ -33,6 +38,8 @@ class Watcher {
   // Returns whether the log now has all withdrawals of `view`.
   Result<bool> store_withdrawals(const execution::BridgeView& view);
   Result<> fetch_evicted_withdrawals(const crypto::MerkleAccumulator& evicted);
+  // Asks the peers on another thread, and fails while any are missing.
+  Result<> fetch_skipped_withdrawals();
   // These two require SharedState::mutex.
   Result<> discard_withdrawals();
   void update_deficit(const ContractState& contract);
@@ -66,6 +73,9 @@ class Watcher {
   size_t matched_conflict_count_ = 0;
   TimePoint displaced_repeat_time_;
   TimePoint attestation_repeat_time_;
+  size_t fetch_failure_count_ = 0;
+  std::future<std::vector<protocol::WithdrawalAuthorization>> skipped_withdrawals_;
+  TimePoint skipped_retry_time_;
   std::optional<Bytes> report_;  // for the next request
   TimePoint report_repeat_time_;
 };

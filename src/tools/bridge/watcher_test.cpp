@@ -119,6 +119,32 @@ TEST_F(WatcherTest, ADamagedFileThatEndsBeforeTheEvictedCountIsReplaced) {
   EXPECT_EQ(observations.log.get_tree().get_root(), view.withdrawal_root);
 }
 
+TEST_F(WatcherTest, WithdrawalsThatNoPeerHasStopNoLaterOneAndAreFetchedOnceAPeerHasThem) {
+  const auto withdrawals = make_withdrawals(20);
+  TestProcess peer;
+  WithdrawalLog& peer_log = peer.shared.observations.log;
+  ASSERT_TRUE(peer_log.append(std::span(withdrawals).first(13)));
+  view.evicted_withdrawals = peer_log.get_tree();
+  view.withdrawals.assign(withdrawals.begin() + 13, withdrawals.end());
+  ASSERT_TRUE(peer_log.append(view.withdrawals));
+  view.withdrawal_count = withdrawals.size();
+  view.withdrawal_root = peer_log.get_tree().get_root();
+  for (size_t count = 1; count < Watcher::max_fetch_failure_count; ++count) ASSERT_FALSE(poll());
+  contract.history.checkpoints = {{5, peer_log.compute_root(5)}, {20, view.withdrawal_root}};
+  ASSERT_TRUE(poll() && poll());
+  EXPECT_TRUE(process.shared.problems.contains("withdrawals"));
+  EXPECT_FALSE(observations.alarm);
+  EXPECT_THAT(list_relay_tasks(observations, 0s),
+              Contains(testing::Field(&RelayTask::name, HasSubstr("payments from leaf 13"))));
+
+  view.reports[0].url = get_url(*peer.server);
+  watcher.emplace(process.shared, create_client());
+  for (int count = 0; count < 12'000 && poll() && observations.log.get_first_index() > 0; ++count)
+    std::this_thread::sleep_for(10ms);
+  EXPECT_TRUE(std::ranges::equal(observations.log.get_authorizations(), withdrawals));
+  EXPECT_FALSE(process.shared.problems.contains("withdrawals"));
+}
+
 TEST_F(WatcherTest, AConflictThatIsNotFinalIsADeficit) {
   contract.history.deposits = {{.id = 71, .amount = protocol::Money(5)}};
   statuses[71] = DepositStatus::conflicting;

@@ -90,15 +90,17 @@ Result<std::optional<Word>> TransactionSender::send_with_nonce(const Call& call,
   return hash;
 }
 
+// An urgent call may have succeeded with one nonce and reverted with the next.
 std::optional<Receipt> TransactionSender::find_receipt() {
+  std::optional<Receipt> found;
   for (const auto& [hash, nonce] : sent_hashes_) {
     const std::optional<Receipt> receipt = rpc_.fetch_receipt(hash).value_or(std::nullopt);
     if (!receipt) continue;
-    next_nonce_ = nonce + 1;
-    sent_hashes_.clear();
-    return receipt;
+    next_nonce_ = std::max(next_nonce_, nonce + 1);
+    if (!found || receipt->is_success) found = receipt;
   }
-  return std::nullopt;
+  if (found) sent_hashes_.clear();
+  return found;
 }
 
 Result<Receipt> TransactionSender::execute_for_purpose(const Call& call, Duration timeout, Purpose purpose) {
