@@ -103,7 +103,10 @@ class ContractReaderTest : public testing::Test {
   net::HttpResponse answer_request(const net::HttpRequest& request) {
     const json::value call = json::parse(request.body);
     const std::string method(call.at("method").as_string());
-    if (method == "eth_getLogs" && limited_request_count > 0 && limited_request_count-- > 0) return {.status = 429};
+    if (method == "eth_getLogs" && limited_request_count > 0) {
+      --limited_request_count;
+      return {.status = 429};
+    }
     const Result<json::value> result = answer_call(method, call.at("params").as_array());
     return {.body = json::serialize(result ? json::object{{"result", *result}}
                                            : json::object{{"error", result.error().message}})};

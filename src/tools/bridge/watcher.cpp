@@ -208,6 +208,7 @@ Result<std::optional<uint64_t>> Watcher::find_credited_id(const std::vector<prot
 // A reorganization may only have changed the order of deposits, each of which is then credited under another's id.
 Result<> Watcher::find_displaced_deposits(const ContractState& contract) {
   std::vector<protocol::Deposit> candidates;  // one for each conflicting id whose credit is not matched yet
+  candidates.reserve(conflict_indexes_.size());
   for (const size_t index : conflict_indexes_) candidates.push_back(contract.history.deposits.at(index));
   std::vector<protocol::Deposit> displaced;
   for (const size_t index : conflict_indexes_) {
