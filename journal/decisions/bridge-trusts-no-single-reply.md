@@ -35,7 +35,9 @@ A maximum fee is only a ceiling, so offering 550 gwei at a base fee of 10 costs 
 ## What went wrong
 
 The first random test failed in most runs on a loaded host. The chain made 8 blocks a second, a third of the requests for a new header reached a backend that lacked it, and each failure moved on to a newer head. So the reader never finished one.
-A request is now tried four times, and the reader keeps its head while a failed attempt has made progress. A state thus takes at most about 250 requests, however fast the chain is.
+A request is now tried four times, and the reader keeps its head while a failed attempt has made progress. That still fetched every header, and behind a proxy that took most of a second per request, a payment went unseen for two minutes.
+So headers are now followed only to a block with a log, and from the head to the final block if those are within 64. A state takes at most about 200 requests, however fast the chain is, and 5 plus that distance if there are no logs.
+The test's wait also no longer mines 8 blocks a second, which made its result depend on the host's speed. `ContractReaderTest.BlocksWithoutLogsTakeNoRequestEach` counts the requests instead.
 
 The first version wrote the history on the reader's thread, and spaced the writes by twenty times their duration. On a loaded host the file fell more than 200 blocks behind, and a test's restart met pruned logs.
 A disk that hangs would also have stopped the reader. Another thread now writes it, at an interval that depends on its size.

@@ -140,7 +140,7 @@ export class BridgedDevnet {
   advanceTimeUntil(description, isMet) {
     return waitUntil(description, async () => {
       if (await isMet()) return true;
-      await this.advanceTime(await this.contract.read("disputeSeconds"));
+      await this.client.increaseTime({ seconds: await this.contract.read("disputeSeconds") });
       await sleep(1_000);
       return false;
     });

@@ -141,7 +141,7 @@ void ContractReader::rewind_logs(uint64_t block) {
 }
 
 Result<> ContractReader::discard_replaced_blocks() {
-  if (final_.block && !TUVALO_TRY(chain_.contains_block(*final_.block))) {
+  if (final_.block && !TUVALO_TRY(chain_.is_still_final(*final_.block))) {
     spdlog::error("the EVM chain has replaced the final block {}; reading all logs again", final_.block->number);
     const ContractHistory replaced = std::exchange(final_.history, {.next_block = first_block_});
     const auto deposits = std::span(replaced.deposits).subspan(replaced.earlier_generations_deposit_count);
@@ -151,10 +151,12 @@ Result<> ContractReader::discard_replaced_blocks() {
     rewind_logs(0);
     ++scan_number_;
   }
-  if (checked_head_ && !TUVALO_TRY(chain_.contains_block(*checked_head_)))
-    rewind_logs(TUVALO_TRY(chain_.contains_block(checked_final_block_)) ? checked_final_block_.number + 1 : 0);
-  checked_head_ = chain_.get_head().get_id();
-  checked_final_block_ = chain_.get_final_block();
+  // The summary's counters reveal the logs of a new fork in blocks that had none.
+  rewind_logs(chain_.get_head().number + 1);
+  while (!logs_.empty() && !TUVALO_TRY(chain_.contains_block(logs_.back().block))) {
+    const uint64_t number = logs_.back().block.number;
+    rewind_logs(number - std::min(number, ChainView::max_fork_block_count));
+  }
   return {};
 }
 

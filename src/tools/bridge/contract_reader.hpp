@@ -152,11 +152,9 @@ class ContractReader {
   uint64_t first_block_;
   FinalHistory final_;
   evm::ChainView chain_;
-  // The logs after those of `final_` and before `next_block_`, and the view's blocks when they were last checked.
+  // The logs after those of `final_` and before `next_block_`.
   std::vector<evm::Log> logs_;
   uint64_t next_block_ = 0;
-  std::optional<evm::BlockId> checked_head_;
-  evm::BlockId checked_final_block_;
   uint64_t page_blocks_ = max_page_blocks;
   uint64_t rewind_block_count_ = min_rewind_block_count;  // at the next mismatch with the summary
   std::unique_ptr<ContractReader> predecessor_reader_;

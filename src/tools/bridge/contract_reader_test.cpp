@@ -101,6 +101,7 @@ class ContractReaderTest : public testing::Test {
   }
 
   net::HttpResponse answer_request(const net::HttpRequest& request) {
+    ++request_count;
     const json::value call = json::parse(request.body);
     const std::string method(call.at("method").as_string());
     if (method == "eth_getLogs" && limited_request_count > 0) {
@@ -125,6 +126,7 @@ class ContractReaderTest : public testing::Test {
   std::map<std::string, TestChain> backends;
   uint64_t first_retained_block = 0;
   size_t limited_request_count = 0;
+  size_t request_count = 0;
   size_t log_request_count = 0;
   std::unique_ptr<net::HttpServer> provider =
       net::start_http_server({.address = {"127.0.0.1", 0}}, [this](const auto& request, const auto& responder) {
@@ -186,6 +188,25 @@ TEST_F(ContractReaderTest, ARateLimitDoesNotShrinkThePageAndEachBlockIsReadOnce)
   chain.add_blocks(2, 100);
   EXPECT_EQ(reader->poll_state().value()->history.deposits.size(), 2);
   EXPECT_EQ(log_request_count, 2);
+}
+
+TEST_F(ContractReaderTest, BlocksWithoutLogsTakeNoRequestEach) {
+  chain.add_blocks(10);
+  ASSERT_TRUE(reader->read_state());
+  chain.add_blocks(60);
+  request_count = 0;
+  EXPECT_EQ(reader->poll_state().value()->head.number, 71);
+  EXPECT_LE(request_count, 5 + finality_block_count);
+}
+
+TEST_F(ContractReaderTest, AReorganizationThatAddsADepositToAnEmptyBlockIsNoticed) {
+  TestChain winner = chain;
+  chain.add_blocks(2);
+  EXPECT_THAT(read_final_amounts(), IsEmpty());
+  winner.add_blocks(1, 200);
+  winner.add_blocks(finality_block_count);
+  chain = winner;
+  EXPECT_THAT(read_final_amounts(), ElementsAre(200));
 }
 
 TEST_F(ContractReaderTest, AStoredHistoryNeedsNoPrunedLog) {

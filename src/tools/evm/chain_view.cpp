@@ -70,6 +70,13 @@ Result<bool> ChainView::contains_block(const BlockId& block) {
   return is_ancestor(block, block.number <= get_final_block().number ? get_final_block() : get_head().get_id());
 }
 
+// A backend on a fork may deny the block, so only a denial needs the parent hashes.
+Result<bool> ChainView::is_still_final(const BlockId& block) {
+  const bool is_distant = block.number + 1 < get_final_block().number;
+  if (is_distant && TUVALO_TRY(fetch_header(format_quantity(block.number))).hash == block.hash) return true;
+  return contains_block(block);
+}
+
 // One reply is of one backend's chain, so the block of its last log vouches for the blocks of all others.
 Result<std::vector<Log>> ChainView::fetch_logs(const Address& contract, uint64_t first_block, uint64_t last_block) {
   if (first_block == get_head().number)

@@ -25,10 +25,12 @@ class ChainView {
 
   const BlockHeader& get_head() const { return head_.value(); }
   const BlockId& get_final_block() const { return final_block_.value(); }
-  // It grows while a call of the next two functions makes progress, even if that call fails.
+  // It grows while a call of the next three functions makes progress, even if that call fails.
   size_t get_cached_header_count() const { return parent_hashes_.size(); }
   // Whether `block` is the head or one of its ancestors.
   [[nodiscard]] Result<bool> contains_block(const BlockId& block);
+  // For a block that was final in an earlier view. It usually takes at most one request.
+  [[nodiscard]] Result<bool> is_still_final(const BlockId& block);
   // Every returned log is of the head's chain. A backend that lags omits the last ones without an error, so the caller
   // must compare their effect with the result of call_contract().
   [[nodiscard]] Result<std::vector<Log>> fetch_logs(const Address& contract, uint64_t first_block, uint64_t last_block);
