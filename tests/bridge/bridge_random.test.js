@@ -90,6 +90,8 @@ class Run {
   async loseDirectory() {
     const bridge = this.bridged.bridges[this.draw(4)];
     const isKilled = this.draw(2) === 0;
+    // A process that is opening its files would exit, and no service manager restarts it here.
+    await waitUntil(`bridge ${bridge.index} listens`, () => fetchJson(`${bridge.url}/v1/status`));
     process.kill(bridge.pid, "SIGSTOP");
     await rm(join(this.bridged.devnet.directory, `bridge-${bridge.index}/data`), {
       recursive: true,
