@@ -24,4 +24,6 @@ The search still samples, so these numbers are no proof for every pattern. A mis
 
 ## Protocol version 5
 
-**Open.** An independent tester (a model) showed that 16 counters that skip 70% of their ids get 0.7% of new ids refused. No fix was tried. `ClientOrderIds.KnownIssueX63CountersThatSkipMostIdsLoseNewOnes` is expected to fail.
+**Open.** An independent tester (a model) showed that 16 counters that skip 70% of their ids get 0.7% of new ids refused. With every residue in use, a window of 128 runs has too few ids to show that one counter is absent.
+A further window of 256 runs lowered the failing histories from 60 to 24 of 240 (4 to 16 counters, 10 to 85% skipped, 100 USD). That only moves the limit, so it was not kept. A fix needs the client to declare its counter.
+`ClientOrderIds.KnownIssueX63CountersThatSkipMostIdsLoseNewOnes` is expected to fail.

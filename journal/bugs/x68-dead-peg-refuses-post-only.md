@@ -27,7 +27,7 @@ An order without margin, or at the cap on open interest, still refused post-only
 The end of the block cancels those, unless their price has changed. It does not check them again, or an owner could restore its margin after the block's last action and leave the book crossed.
 They are also cancelled if the check ends with `work_limit`, so each such order costs one step once.
 
-**What remains.** More than 8,192 such orders refuse post-only orders for one block per 8,192. The pegged variant of the tester's script therefore still sees one refusal, where it saw ten.
+**What remains.** More than 8,192 such orders refuse post-only orders for one block per 8,192. Above the mark the [premium's scan](x60-funding-counts-bid-without-margin.md) removes them first, so the pegged variant of the tester's script sees no refusal.
 
 **Cost.** A refused post-only order values one maker.
 

@@ -8,6 +8,6 @@
 
 **Fix.** A pause drops the unfinished hour, as a settlement does.
 
-**Test.** `Pause.WrongMarkSetsNoFunding`. Two tests had let an hour end during a pause. They now let it end first, and expect the same.
+**Test.** `Pause.WrongMarkSetsNoFunding`. Two tests had let an hour end during a pause. They now let it end first, and expect the same. The tester's script waits for the wrong rate to be published. There is none now, so its set-up fails.
 
 **Cost.** A pause at a right mark forgives up to an hour of funding. A wrong mark that is not paused before the hour ends still sets that hour.

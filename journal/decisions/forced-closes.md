@@ -45,3 +45,20 @@ Each difference is a flag of `Rules`. The exchange's encoding has the format 5 f
 | Check | Result |
 |---|---|
 | `tuvalo replay` on both outside traces | All 6,191 and 7,004 fills are exact |
+| The engine against the reference model | Equal on 3,000 new seeds in each of two configurations, and on 2,000 across the upgrade |
+| Random scenarios of the promises and guarantees | No violation in 246,000, nor in 30,000 seeds of collusion |
+| The same checks under version 4 | Random search finds 10 kinds of violation. The band and the allowance fail only in directed tests |
+| `tuvalo check --strict` | Passes on a new chain, on a chain of release 0.6.0, and across an upgrade under cascade load (44,000 orders) |
+
+The random runs precede one later change, to when `is_liquidating` ends. The default seeds pass with it.
+
+## Cost
+
+Three alternating runs on a machine with a load of about 180 on 32 cores. The differences are within the noise.
+
+| Benchmark | Before | After |
+|---|---|---|
+| One action (µs) | 1.14, 1.23, 1.24 | 1.25, 1.29, 1.12 |
+| Worst block of a cascade of 220,000 accounts (ms) | 55, 28, 41 | 46, 33, 42 |
+| Blocks of that cascade | 205 | 188 |
+| Sweep (ms) | 13.1, 7.1, 7.2 | 8.8, 6.0, 6.3 |

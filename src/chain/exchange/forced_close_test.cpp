@@ -80,6 +80,7 @@ TEST_P(ForcedClose, GroupThatTheBookCannotSaveIsDeleveragedAtItsNewBankruptcyPri
   set_price(500);
   const std::vector<FillEvent> fills = finish_block<FillEvent>(counterparty);
   EXPECT_EQ(fills.back().price, Price(855));
+  EXPECT_EQ(select_events<LiquidationEvent>(block_events, trader).size(), 1);
   EXPECT_EQ(get_view(trader).equity, Money(0));
 }
 

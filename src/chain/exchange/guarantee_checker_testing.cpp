@@ -17,6 +17,7 @@ bool is_deleveraging(const TradingEvent& event) {
 
 std::vector<Price> list_marks(const Observation& state) {
   std::vector<Price> marks;
+  marks.reserve(state.markets.size());
   for (const MarketView& market : state.markets) marks.push_back(market.status.oracle_price);
   return marks;
 }

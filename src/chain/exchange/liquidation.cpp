@@ -90,7 +90,9 @@ class GroupLiquidation {
     }
     budget.liquidation_work -= overdrawn_work;
 
-    is_liquidating = get_margins().is_under_water();
+    // A group that the book has only carried to a later step gets no second event there.
+    is_liquidating = get_margins().is_under_water() ||
+                     (is_limited_ && kind_ == TurnKind::closing && compute_margins_at_reports().is_under_water());
     if (kind_ != TurnKind::closing && !budget.can_liquidate() && get_margins().needs_backstop())
       state_.interrupted_liquidation = index_;
   }

@@ -64,11 +64,7 @@ Integer Model::get_equity_at_reports(AccountIndex account, Group group) const {
   return equity;
 }
 
-// Whether the turn may end. A closing turn needs maintenance margin at the reports too, and no closing step.
-bool Model::check_safety(AccountIndex account, Group group, Turn turn) {
-  if (is_under_water(account, group)) return false;
-  if (turn != Turn::closing || !rules_.limits_forced_closes) return turn != Turn::closing;
-  work_.liquidation -= turn_position_count_ / 8;
+bool Model::is_under_water_at_reports(AccountIndex account, Group group) const {
   Integer required = get_required_equity(account, group);
   for (const MarketId market : list_fresh_markets(account, group)) {
     const Listing& listing = listings_[market];
@@ -77,7 +73,15 @@ bool Model::check_safety(AccountIndex account, Group group, Turn turn) {
     required +=
         get_maintenance_of(market, get_value(market, listing.report, lots)) - get_position_maintenance(account, market);
   }
-  return get_equity_at_reports(account, group) >= required &&
+  return get_equity_at_reports(account, group) < required;
+}
+
+// Whether the turn may end. A closing turn needs maintenance margin at the reports too, and no closing step.
+bool Model::check_safety(AccountIndex account, Group group, Turn turn) {
+  if (is_under_water(account, group)) return false;
+  if (turn != Turn::closing || !rules_.limits_forced_closes) return turn != Turn::closing;
+  work_.liquidation -= turn_position_count_ / 8;
+  return !is_under_water_at_reports(account, group) &&
          find_closing_step(account, group).value_or(INT64_MAX) >= find_last_step();
 }
 
@@ -148,7 +152,9 @@ void Model::liquidate(AccountIndex account, Group group, Turn turn) {
   work_.liquidation -= overdrawn_work;
 
   traders_[account].groups_in_liquidation.erase(group);
-  if (is_under_water(account, group)) traders_[account].groups_in_liquidation.insert(group);
+  if (is_under_water(account, group) ||
+      (is_limited && turn == Turn::closing && is_under_water_at_reports(account, group)))
+    traders_[account].groups_in_liquidation.insert(group);
   if (turn != Turn::closing && !can_liquidate() && needs_backstop(account, group)) interrupted_account_ = account;
 }
 

@@ -261,6 +261,7 @@ class Model {
   int64_t get_closing_limit(AccountIndex account, MarketId market) const;
   Integer get_slice(AccountIndex account, MarketId market) const;
   Integer get_equity_at_reports(AccountIndex account, Group group) const;
+  bool is_under_water_at_reports(AccountIndex account, Group group) const;
   bool check_safety(AccountIndex account, Group group, Turn turn);
   void sell_slices(AccountIndex account, MarketId market, Turn turn);
   void liquidate(AccountIndex account, Group group, Turn turn);

@@ -123,19 +123,29 @@ TEST(Generator, ShardsPartitionTheWorkload) {
 TEST(Generator, CascadeLiquidatesAndDeleveragesAtEverySize) {
   for (const auto& [trader_count, market_count, rate] :
        {std::tuple(20U, 1U, 100U), {200U, 4U, 10'000U}, {4'000U, 120U, 5'000U}}) {
-    const ReplayReport report = replay({Profile::cascade, trader_count, market_count, 7, 10'000'000, {{0, rate}}});
+    const WorkloadOptions options{Profile::cascade, trader_count, market_count, 7, 10'000'000, {{0, rate}}};
+    const ReplayReport report = replay_source(*make_workload(options).value(), {}, /*version=*/4).value();
     const uint32_t retail_count = trader_count - std::min(trader_count / 4, 50U);
     EXPECT_NEAR(static_cast<double>(report.liquidation_count) / retail_count, 0.5, 0.04) << trader_count;
     EXPECT_GT(report.auto_deleverage_count, 0) << trader_count;
+    // From version 5 a liquidation ends once its account is safe. So a small cascade fits into the book, and a later
+    // price can liquidate the same account again.
+    const ReplayReport latest = replay(options);
+    EXPECT_NEAR(static_cast<double>(latest.liquidation_count) / retail_count, 0.53, 0.07) << trader_count;
+    EXPECT_EQ(latest.auto_deleverage_count > 0, trader_count > 20) << trader_count;
   }
 }
 
 // Pins the generator and the rules across compilers and hosts. A change of either changes the hash on purpose.
 TEST(Generator, CascadeHasTheSameStateHashEverywhere) {
-  const auto source = make_workload({Profile::cascade, 2'000, 20, 1, 10'000'000, {{0, 10'000}}}).value();
-  const ReplayReport report = replay_source(*source, {}).value();
-  EXPECT_GE(report.refusal_counts.size(), 2);
-  EXPECT_EQ(to_hex(report.state_hash), "474375c086cfda64232bdec7e4a5adb99514760153192de3707e372e9ecdd800");
+  for (const auto& [version, hash] :
+       {std::pair(4, "474375c086cfda64232bdec7e4a5adb99514760153192de3707e372e9ecdd800"),
+        std::pair(5, "4b4eb94fb00fef60c2348abdbeea1b7dcaa6db3d9d5bdbd62ee4f6ae3ca95f39")}) {
+    const auto source = make_workload({Profile::cascade, 2'000, 20, 1, 10'000'000, {{0, 10'000}}}).value();
+    const ReplayReport report = replay_source(*source, {}, version).value();
+    EXPECT_GE(report.refusal_counts.size(), 2);
+    EXPECT_EQ(to_hex(report.state_hash), hash);
+  }
 }
 
 TEST(Generator, InvalidOptionsAreNamed) {

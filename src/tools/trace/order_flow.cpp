@@ -63,7 +63,8 @@ OrderFlow::OrderFlow(const WorkloadOptions& options, const TraceHeader& header)
           std::ranges::max(options.rate_schedule, {}, &RateStep::actions_per_second).actions_per_second / 6 /
               quotes_.size(),
           4, 400)),
-      // The bids can absorb about a fifth of a cascade, so the rest is auto-deleveraged at any number of traders.
+      // The bids can absorb about a fifth of a cascade's positions, so all but the smallest cascades are
+      // auto-deleveraged.
       quote_notional_(4 * initial_balance_ * std::max(overleveraged_count_, 1U) /
                       static_cast<int64_t>(quotes_per_maker_ * quotes_.size())),
       retail_notional_(std::min(quote_notional_ / 8, initial_balance_ / 10)),

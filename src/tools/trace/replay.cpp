@@ -39,7 +39,10 @@ std::string format_fill(const AccountEvent& maker, const AccountEvent& taker) {
 
 class Replayer {
  public:
-  Replayer(TraceSource& source, std::optional<LineWriter> fills) : source_(source), fills_(std::move(fills)) {}
+  Replayer(TraceSource& source, std::optional<LineWriter> fills, protocol::ProtocolVersion version)
+      : source_(source), fills_(std::move(fills)) {
+    exchange_.set_version(version);
+  }
 
   Result<ReplayReport> run() {
     TUVALO_TRY(create_exchange(source_.get_header()));
@@ -191,10 +194,11 @@ Result<ReplayReport> run_replay(const ReplayOptions& options) {
   return replay_source(*source, options.fills_path);
 }
 
-Result<ReplayReport> replay_source(TraceSource& source, const std::optional<std::filesystem::path>& fills_path) {
+Result<ReplayReport> replay_source(TraceSource& source, const std::optional<std::filesystem::path>& fills_path,
+                                   protocol::ProtocolVersion version) {
   std::optional<LineWriter> fills;
   if (fills_path) fills = TUVALO_TRY(LineWriter::create(*fills_path));
-  return Replayer(source, std::move(fills)).run();
+  return Replayer(source, std::move(fills), version).run();
 }
 
 std::string format_report(const ReplayReport& report) {

@@ -5,6 +5,7 @@
 #include <map>
 #include <optional>
 
+#include "protocol/version.hpp"
 #include "trace/trace.hpp"
 
 namespace tuvalo::trace {
@@ -27,7 +28,8 @@ struct ReplayReport {
 
 [[nodiscard]] Result<ReplayReport> run_replay(const ReplayOptions& options);
 [[nodiscard]] Result<ReplayReport> replay_source(TraceSource& source,
-                                                 const std::optional<std::filesystem::path>& fills_path = {});
+                                                 const std::optional<std::filesystem::path>& fills_path = {},
+                                                 protocol::ProtocolVersion version = protocol::latest_protocol_version);
 
 // The report as one line of JSON, without a line end.
 std::string format_report(const ReplayReport& report);
