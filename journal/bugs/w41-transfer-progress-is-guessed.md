@@ -4,7 +4,7 @@
 
 **Cause.** No answer counted as status 404. A wallet's answer goes only to the page that asked. The wait for a receipt did not check the chain.
 
-**Fix.** The page tries each bridge, and says "Unknown" if none answers. An interrupted deposit has a note for 10 minutes, and a row only once its log appears. The wait ends when the chain changes.
+**Fix.** The page tries each bridge, and says "Unknown" if none answers. An interrupted deposit has a note for an hour, and a row only once its log appears. The wait ends when the chain changes.
 
 **Test.** Two named "W41" in `tests/web/wallet_faults.test.js`, in Chromium.
 

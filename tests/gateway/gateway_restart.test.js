@@ -74,6 +74,8 @@ async function reportMissedFills() {
 
 async function reportDrop() {
   let gateway = await devnet.startGateway(3);
+  // On a slow machine a gateway can listen before it has loaded the account.
+  await gateway.waitForState("live");
   devnet.signalValidators("SIGSTOP");
   // A reduce-only order is sent even if the gateway has noticed the stall.
   const lost = gateway

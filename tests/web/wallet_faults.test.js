@@ -272,6 +272,41 @@ test("W41: a withdrawal's progress is unknown while no bridge answers", async ()
   await waitForText(page, "transfer-list", "Unknown: no bridge has answered");
 });
 
+test("W51, W52: a wallet that hides its address stops no progress, and Redeem outlasts the bridges", async () => {
+  const context = await cluster.createContext();
+  const wallet = new TestWallet(cluster.nodes.evm);
+  wallet.chainId = "0x7a69";
+  wallet.overrides.eth_accounts = () => Promise.reject({ code: 4100, message: "Unauthorized" });
+  await wallet.install(context);
+  let handleRequest = (route) => route.fulfill({ json: { state: "waiting_for_checkpoint", call_data: "0x00" } });
+  await context.route("**/v1/withdrawals/*", (route) => handleRequest(route));
+  const page = await openTransfers(3, context);
+  await sendWithdrawal(page, "1", `0x${"ab".repeat(20)}`);
+  await waitForText(page, "transfer-list", "waiting to be submitted");
+  handleRequest = (route) => route.abort();
+  await waitForRow(page, "transfer-list", "Unknown: no bridge has answered", "Redeem");
+});
+
+test("W53: a deposit that is confirmed after a reload is tracked, however late the dialog is opened", async () => {
+  const { page, wallet } = await openFundedWallet();
+  await page.evaluate(() => {
+    const { put } = IDBObjectStore.prototype;
+    IDBObjectStore.prototype.put = function (record, key) {
+      return put.call(this, { ...record, transfers: record.transfers.map((row) => ({ ...row, timeMs: 0 })) }, key);
+    };
+  });
+  let confirmDeposit;
+  overrideDeposit(wallet, (run) => new Promise(() => (confirmDeposit = run)));
+  await sendDeposit(page, "20");
+  await waitUntil("the wallet is asked", () => confirmDeposit);
+  await page.reload();
+  await waitForText(page, "chain-state", "Live");
+  const hash = await confirmDeposit();
+  await wallet.client.waitForTransactionReceipt({ hash, pollingInterval: 100 });
+  await clickButton(page, "Deposit or withdraw");
+  await page.locator(`#transfer-list [title="${hash}"]`).waitFor();
+});
+
 test("W41: a deposit whose prompt outlasts a reload has no row, and a change of network ends an approval", async () => {
   const { page, wallet } = await openFundedWallet();
   overrideDeposit(wallet, () => new Promise(() => {}));

@@ -8,8 +8,6 @@ import type { OrderTerms } from "./figures.js";
 import type { CancelReason } from "./refusals.js";
 
 export const maxRowCount = 200;
-/** After it, only the chain's credit shows an interrupted deposit. */
-const interruptedDepositLifetimeMs = 600_000;
 
 type Fill = Extract<TradingEvent, { kind: "fill" }>;
 export type ForcedFillType = Exclude<Fill["type"], "maker" | "taker">;
@@ -278,7 +276,7 @@ export function skipMissedUpdates(record: AccountRecord): void {
 }
 
 /** Keeps the newest rows of each list, and all that still need the trader's attention. */
-export function trimRecord(record: AccountRecord, timeMs: number): void {
+export function trimRecord(record: AccountRecord): void {
   const trim = <Row>(rows: Row[], isKept: (row: Row) => boolean) =>
     rows.filter((row, index) => index >= rows.length - maxRowCount || isKept(row));
   record.actions = record.actions.filter(({ outcome, hasNotice }) => outcome === undefined || hasNotice);
@@ -287,6 +285,5 @@ export function trimRecord(record: AccountRecord, timeMs: number): void {
     record.orders,
     ({ terms, hasNotice }) => hasNotice === true || namedIds.has(terms.clientOrderId),
   );
-  const isExpired = (row: TransferRecord) => isInterrupted(row) && timeMs > row.timeMs + interruptedDepositLifetimeMs;
-  record.transfers = trim(record.transfers, isInProgress).filter((row) => !isExpired(row));
+  record.transfers = trim(record.transfers, isInProgress);
 }

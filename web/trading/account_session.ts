@@ -191,7 +191,7 @@ export class AccountSession {
   private advanceRecord(): void {
     if (this.trader !== undefined && this.isConnected)
       records.advanceRecord(this.record, this.trader.getStatus().deliveredHeight);
-    records.trimRecord(this.record, Date.now());
+    records.trimRecord(this.record);
   }
 
   private handleTick(): void {

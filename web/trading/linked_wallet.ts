@@ -46,7 +46,8 @@ export class LinkedWallet {
   async findClient(): Promise<EvmClient | undefined> {
     const { name } = this;
     const client = name === undefined ? undefined : await findEvmClient(this.bridge, name);
-    const address = (await client?.getAddresses())?.at(0);
+    // A wallet that has not authorized the site can answer with an error, and still reads its chain.
+    const address = (await client?.getAddresses().catch(() => []))?.at(0);
     if (name === this.name) this.setSelectedAddress(address);
     return client;
   }

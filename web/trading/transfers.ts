@@ -30,6 +30,8 @@ import type { EvmClient } from "./wallet.js";
 
 type Progress = [label: string, className: string];
 
+/** An interrupted deposit that has no log by then counts as declined. */
+const interruptedDepositTimeoutMs = 3_600_000;
 const interruptedText = "waiting for your wallet at the last reload. It gets a row if you confirm it there.";
 
 const depositProgress: Record<Deposit["state"], Progress> = {
@@ -44,9 +46,13 @@ const depositProgress: Record<Deposit["state"], Progress> = {
   untracked: ["Not tracked: see your statement", "muted"],
 };
 
-function describeWithdrawal({ isPaid }: Withdrawal, report: WithdrawalReport | null | undefined): Progress {
+function describeWithdrawal(
+  { isPaid }: Withdrawal,
+  report: WithdrawalReport | undefined,
+  isAnswered = false,
+): Progress {
   if (isPaid) return ["Paid", "good"];
-  if (report === undefined) return ["Unknown: no bridge has answered", "muted"];
+  if (!isAnswered) return ["Unknown: no bridge has answered", "muted"];
   if (report?.state === "paid") return ["4 of 4: paid, says a bridge, and not yet seen as final", "warning"];
   if (report?.state === "locked") return ["The bridge is locked: it waits for the validators", "bad"];
   if (report?.state === "payable" && report.has_failed_transfer)
@@ -94,7 +100,8 @@ export class Transfers {
   private readonly contract: BridgeContract;
   private readonly withdrawalLine: SubmissionLine;
   private readonly transferLine: SubmissionLine;
-  private readonly reports = new WeakMap<Withdrawal, WithdrawalReport | null | undefined>();
+  private readonly reports = new WeakMap<Withdrawal, WithdrawalReport>();
+  private readonly isAnswered = new WeakMap<Withdrawal, boolean>();
   private status: BridgeStatus | undefined;
   private tokenBalance: bigint | undefined;
 
@@ -211,7 +218,9 @@ export class Transfers {
       return createSpan("badge good", row.amount < 0n ? "Sent" : `Received${fee}`);
     }
     const [label, className] =
-      row.kind === "deposit" ? depositProgress[row.state] : describeWithdrawal(row, this.reports.get(row));
+      row.kind === "deposit"
+        ? depositProgress[row.state]
+        : describeWithdrawal(row, this.reports.get(row), this.isAnswered.get(row));
     return createSpan(`badge ${className}`, label);
   }
 
@@ -282,7 +291,10 @@ export class Transfers {
       const { state } = deposit;
       const progress = await this.contract.readDepositProgress(client, this.session, deposit);
       // The chain or the wallet may have changed the state meanwhile.
-      if (deposit.state !== state || (progress.state ?? state) === state) continue;
+      if (deposit.state !== state) continue;
+      if (isInterrupted(deposit) && !progress.state && Date.now() > deposit.timeMs + interruptedDepositTimeoutMs)
+        this.session.record.transfers = this.session.record.transfers.filter((row) => row !== deposit);
+      if ((progress.state ?? state) === state) continue;
       Object.assign(deposit, progress);
       matchCredits(this.session.record);
       this.session.publishChange();
@@ -291,8 +303,9 @@ export class Transfers {
 
   private async updateWithdrawal(client: EvmClient | undefined, withdrawal: Withdrawal): Promise<void> {
     const report = await this.contract.fetchReport(withdrawal);
-    // One bridge can lag the others.
-    this.reports.set(withdrawal, report === null ? (this.reports.get(withdrawal) ?? null) : report);
+    // One bridge can lag the others, and a report's call needs no bridge.
+    if (report) this.reports.set(withdrawal, report);
+    this.isAnswered.set(withdrawal, report !== undefined);
     if (client === undefined || !(await this.contract.isPaid(client, withdrawal))) return;
     withdrawal.isPaid = true;
     this.session.publishChange();
