@@ -5,7 +5,7 @@ import { equalBytes } from "@noble/curves/utils.js";
 
 import { BundleQueue } from "./bundle-queue.js";
 import { BundleSigner } from "./bundle-signer.js";
-import { stallAgeMs } from "./chain-head.js";
+import { maxExpiryBlocks, stallAgeMs } from "./chain-head.js";
 import { DropProver } from "./drop-prover.js";
 import { toError, UnknownEpochError, UnsupportedVersionError, VerificationError } from "./errors.js";
 import { MarketsMonitor } from "./markets-monitor.js";
@@ -181,8 +181,10 @@ export class AccountClient implements SessionHandler {
     if (link !== undefined && !this.isFetchingUpdates && (this.mayMissUpdates || this.tracker.hasGap)) {
       void this.fetchUpdates(link);
     }
-    // A direct client wants the sooner answer. In a stall no heartbeat comes.
+    // A direct client wants the sooner answer. In a stall no heartbeat comes. One that is two periods late was
+    // withheld, and the next validator may withhold it too.
     const needsStatements =
+      this.tracker.hasOrderExpiredAt(head.height - BigInt(maxExpiryBlocks)) ||
       !this.updateChecker.heartbeats.isRegistered ||
       this.sender.isDirect ||
       (this.session.isStalled && performance.now() - head.verifiedAtMs > stallAgeMs);
