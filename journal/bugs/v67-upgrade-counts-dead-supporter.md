@@ -6,7 +6,7 @@
 
 **Cause.** A report of support counted for ever.
 
-**Fix.** From version 5, only present validators count. The upgrade to version 5 itself runs by the rule of version 4, which cannot change. But an epoch needs a quorum's acknowledgement of its key, and the validators that lack the
+**Fix.** Nodes repeat their reports while a voted version waits, and from version 5 only those of the last 60 blocks count. The first fix used presence, which [was not enough](v78-returning-supporter-runs-old-release.md). The upgrade to version 5 itself runs by the rule of version 4, which cannot change. But an epoch needs a quorum's acknowledgement of its key, and the validators that lack the
 version hold less than a third. So a node of this release neither deals nor acknowledges a key while the announcement would start a version that no present quorum supports.
 
 **Rejected.** Live supporters could withdraw their reports, which version 4 allows. They could then not tell when to report again.

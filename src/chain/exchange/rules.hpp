@@ -12,7 +12,7 @@ struct Rules {
   // Initializes the flags below, and selects the format of the exchange's state.
   bool is_version_5 = false;
 
-  // Validator sets. A validator's report of a version counts towards an upgrade only while it is present.
+  // Validator sets. A validator's report of a version counts towards an upgrade only while it is recent.
   bool requires_present_supporters = is_version_5;
   // Unbonded stake does not wait for the start of an epoch.
   bool releases_stake_within_epochs = is_version_5;

@@ -86,9 +86,10 @@ void enact_proposals(StateData& state, PublicResult& result) {
 
 ProtocolVersion choose_supported_version(const StateData& state, std::span<const ValidatorInfo> next,
                                          bool requires_presence) {
-  return state.operators.upgrades.choose_next_version(*state.committee, next, [&](ValidatorIndex index) {
-    return !requires_presence || state.operators.staking.is_validator_present(index, state.cursor.height);
-  });
+  const Height height = state.cursor.height;
+  const Height min_report_height =
+      requires_presence ? height - std::min(height.value, Staking::presence_blocks) : Height(0);
+  return state.operators.upgrades.choose_next_version(*state.committee, next, min_report_height);
 }
 
 bool is_upgrade_due(const StateData& state) {

@@ -295,10 +295,6 @@ bool Staking::is_slashed(ValidatorIndex validator) const {
 
 void Staking::mark_seen(ValidatorIndex validator, Height height) { get_validator(validator).last_seen_height = height; }
 
-bool Staking::is_validator_present(ValidatorIndex validator, Height height) const {
-  return is_present(get_validator(validator), height);
-}
-
 void Staking::count_presence(const StakingContext& context) {
   for (const ValidatorInfo& member : context.committee.get_validators()) {
     Operator& entry = get_validator(member.index);

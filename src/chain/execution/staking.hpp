@@ -57,7 +57,6 @@ class Staking {
   bool is_slashed(protocol::ValidatorIndex validator) const;
 
   void mark_seen(protocol::ValidatorIndex validator, protocol::Height height);
-  bool is_validator_present(protocol::ValidatorIndex validator, protocol::Height height) const;
   void count_presence(const StakingContext& context);
   void jail_absent_validators(StakingContext& context);
   std::vector<protocol::ValidatorInfo> select_next_validators(const StakingContext& context) const;

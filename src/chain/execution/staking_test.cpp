@@ -264,6 +264,19 @@ TEST_F(StakingTest, ANewChainStartsOnTheVersionOfItsGenesis) {
 class VotedUpgradeTest : public StakingTest, public testing::WithParamInterface<ProtocolVersion> {
  protected:
   VotedUpgradeTest() : StakingTest(GetParam()) {}
+
+  // Running nodes repeat their reports.
+  void run_reported_blocks(uint64_t count) {
+    for (; count > 0; --count) {
+      for (const auto& [validator, version] : repeated_versions) {
+        if (chain.state.get_height().value % 20 == 0)
+          chain.submit_record(VersionReport{chain.state.get_height(), version}, make_consensus_key(validator));
+      }
+      chain.run_block();
+    }
+  }
+
+  std::map<ValidatorIndex, ProtocolVersion> repeated_versions;
 };
 INSTANTIATE_TEST_SUITE_P(From, VotedUpgradeTest, testing::Values(2, latest_protocol_version));
 
@@ -272,9 +285,10 @@ TEST_P(VotedUpgradeTest, AVersionStartsOnceItIsVotedInAndAQuorumReportsSupport) 
   const ProtocolVersion next = current + 1;
   const auto report = [&](ValidatorIndex validator, ProtocolVersion version, uint64_t age_blocks = 0) {
     run_record(VersionReport{chain.state.get_height() - age_blocks, version}, make_consensus_key(validator));
+    if (age_blocks == 0) repeated_versions[validator] = version;
   };
   const auto get_next_version = [&] {
-    chain.run_to_next_epoch();
+    for (const Epoch epoch = chain.get_epoch(); chain.get_epoch() == epoch;) run_reported_blocks(1);
     return chain.state.get_committee()->get_version();
   };
   for (const ValidatorIndex validator : {0, 1, 2, 3}) report(validator, next);
@@ -300,16 +314,21 @@ INSTANTIATE_TEST_SUITE_P(From, LiveUpgradeTest, testing::Values(last_frozen_vers
 
 TEST_P(LiveUpgradeTest, AVersionWaitsUntilItsSupportingQuorumIsPresent) {
   const ProtocolVersion next = GetParam() + 1;
-  for (const ValidatorIndex validator : {0, 1, 2, 4})
-    run_record(VersionReport{chain.state.get_height(), next}, make_consensus_key(validator));
+  repeated_versions = {{0, next}, {1, next}, {2, next}, {4, next}};
+  run_reported_blocks(20);
+  repeated_versions.erase(4);
   chain.absent = {4};
-  chain.run_blocks(100);
+  run_reported_blocks(100);
   pass_proposal(UpgradeProtocol{next});
-  chain.run_blocks(100);
+  run_reported_blocks(100);
   EXPECT_EQ(chain.get_next_version(), GetParam());
 
-  run_record(VersionReport{chain.state.get_height(), next}, make_consensus_key(3));
-  chain.run_blocks(2 * min_epoch_blocks);
+  chain.absent = {};
+  run_reported_blocks(100);
+  EXPECT_EQ(chain.get_next_version(), GetParam()) << "V78: it may have returned on an older release";
+
+  repeated_versions[3] = next;
+  run_reported_blocks(2 * min_epoch_blocks);
   EXPECT_EQ(chain.state.get_committee()->get_version(), next);
 }
 

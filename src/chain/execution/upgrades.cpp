@@ -23,9 +23,11 @@ ProtocolVersion Upgrades::get_reported_version(ValidatorIndex validator) const {
 }
 
 ProtocolVersion Upgrades::choose_next_version(const Committee& current, std::span<const ValidatorInfo> next,
-                                              const std::function<bool(ValidatorIndex)>& is_counted) const {
+                                              Height min_report_height) const {
   const auto is_supporter = [&](ValidatorIndex index) {
-    return get_reported_version(index) >= approved_version_ && is_counted(index);
+    const auto found = reports_.find(index);
+    return get_reported_version(index) >= approved_version_ &&
+           (found != reports_.end() ? found->second.height : Height(0)) >= min_report_height;
   };
   if (has_quorum(current.get_validators(), is_supporter) && has_quorum(next, is_supporter)) return approved_version_;
   return current.get_version();

@@ -2,7 +2,6 @@
 // nodes support it, so a vote that comes too early cannot halt the chain.
 #pragma once
 
-#include <functional>
 #include <map>
 
 #include "protocol/records.hpp"
@@ -26,10 +25,10 @@ class Upgrades {
   protocol::ProtocolVersion get_reported_version(protocol::ValidatorIndex validator) const;
 
   // The version of the epoch after that of `current`, if its validators are `next`. Both sets need a supporting quorum:
-  // one to finalize the boundary, and one to continue. Only the supporters for which `is_counted` holds count.
+  // one to finalize the boundary, and one to continue. Reports below `min_report_height` do not count.
   protocol::ProtocolVersion choose_next_version(const protocol::Committee& current,
                                                 std::span<const protocol::ValidatorInfo> next,
-                                                const std::function<bool(protocol::ValidatorIndex)>& is_counted) const;
+                                                protocol::Height min_report_height) const;
 
   TUVALO_FIELDS(approved_version_, reports_)
 

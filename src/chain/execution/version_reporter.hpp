@@ -1,4 +1,5 @@
-// Tells the chain which protocol version this validator supports, whenever the chain holds another.
+// Tells the chain which protocol version this validator supports: whenever the chain holds another, and
+// repeatedly while a voted version waits for supporters.
 #pragma once
 
 #include "execution/state.hpp"
