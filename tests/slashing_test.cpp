@@ -69,7 +69,7 @@ void expect_double_voter_slashed() {
                                                             std::vector{keys.consensus_key});
   transport.emplace(loop, std::vector{&loop}, runtime.get_clock(), transport::MeshOptions{address, issuer}, on_message);
   require_value(transport->start());
-  loop.post([&] { transport->set_peers(view.epoch.validators); }, {});
+  loop.post([&] { transport->set_peers(view.epoch.validators, {}); });
 
   EXPECT_NO_THROW(expect_only_slashed(cluster, 4));
   runtime.stop();
