@@ -50,7 +50,7 @@ Each difference is a flag of `Rules`. The exchange's encoding has the format 5 f
 | The same checks under version 4 | Random search finds 10 kinds of violation. The band and the allowance fail only in directed tests |
 | `tuvalo check --strict` | Passes on a new chain, on a chain of release 0.6.0, and across an upgrade under cascade load (44,000 orders) |
 
-The random runs precede one later change, to when `is_liquidating` ends. The default seeds pass with it.
+The random runs precede one later change, to when `is_liquidating` ends. With it, 1,000 seeds of each property and promise test pass.
 
 ## Cost
 
