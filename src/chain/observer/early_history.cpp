@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "protocol/signature_checker.hpp"
 #include "segments/result_verification.hpp"
 
 namespace tuvalo::observer {
@@ -21,15 +22,20 @@ EarlyHistory::EarlyHistory(protocol::CommitteePtr genesis_committee, Archive& ar
 // The archive holds the proof of every epoch up to its checkpoint's.
 Result<std::vector<api::PublishedResult>> EarlyHistory::fetch_verified_results(api::ApiClient& upstream, Height first) {
   const uint64_t count = std::min<uint64_t>((archive_.get_progress().first_height - first).value, api::max_range_count);
-  std::vector<api::PublishedResult> results = TUVALO_TRY(upstream.get_results(first, count));
-  if (results.empty()) return make_error("it lacks that height");
   segments::Committees committees{{protocol::Epoch(0), genesis_committee_}};
-  for (const api::PublishedResult& result : results) {
-    const protocol::Epoch epoch = result.certificate.header.epoch;
-    if (committees.contains(epoch)) continue;
+  const auto load_committee = [&](protocol::Epoch epoch) -> Result<protocol::CommitteePtr> {
+    if (committees.contains(epoch)) return committees.at(epoch);
     const protocol::EpochProof proof = TUVALO_TRY(archive_.get_results().get_epoch_proof(epoch));
-    committees.emplace(epoch, TUVALO_TRY(protocol::Committee::create(genesis_committee_->get_chain_id(), proof.info)));
-  }
+    return committees[epoch] = TUVALO_TRY(protocol::Committee::create(genesis_committee_->get_chain_id(), proof.info));
+  };
+  const auto check = [&](const protocol::ResultCertificate& certificate) -> Result<> {
+    const protocol::CommitteePtr committee = TUVALO_TRY(load_committee(certificate.header.epoch));
+    return protocol::SignatureChecker().check(*committee, certificate.get_statement(), certificate.signatures,
+                                              protocol::Threshold::one_honest);
+  };
+  std::vector<api::PublishedResult> results = TUVALO_TRY(upstream.get_results(first, count, true, check));
+  if (results.empty()) return make_error("it lacks that height");
+  for (const api::PublishedResult& result : results) TUVALO_TRY(load_committee(result.certificate.header.epoch));
   TUVALO_TRY(segments::verify_results(results, committees, pool_));
   return results;
 }
