@@ -524,14 +524,22 @@ TEST_F(OverloadWithFaults, PressureEndsAfterPausesOnOverloadedLinks) {
   EXPECT_EQ(cluster->checker.get_violation(), "");
 }
 
-// The limit on promises follows the configured rate of the links.
+// The limit on promises follows the configured rate of the links. About two attempts in three show it.
 TEST_F(OverloadWithFaults, KnownIssueK37PausesOnLinksBelowTheirConfiguredRateOutlastTheLoad) {
   configured_link_factor = 50;
-  start(0.9);
-  run_moving_clients();
-  const size_t refused_count = count_late_refusals(2s);
+  size_t refused_count = 0;
+  for (int attempt = 0; attempt < 6 && refused_count == 0; ++attempt) {
+    // The clients must start on the hot lane.
+    generators.clear();
+    shares.clear();
+    processor_time.reset();
+    start(0.9);
+    offer_load(0, attempt * 10ms);
+    run_moving_clients();
+    refused_count = count_late_refusals(2s);
+    EXPECT_EQ(cluster->checker.get_violation(), "");
+  }
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused_count, 0) << "K37: refused 2 s after the load", "K37: ");
-  EXPECT_EQ(cluster->checker.get_violation(), "");
 }
 
 // About one pause in ten drops some. The checker allows that only if the promised round has failed.
