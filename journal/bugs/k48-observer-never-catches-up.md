@@ -9,4 +9,4 @@ An upstream that supplies heights more slowly than the chain makes them is left 
 
 **Tests.** `SlowUpstreamTest` and `HttpClientTest`.
 
-**Cost.** The replies that the bound cuts off are lost. Together they take less time than the one that succeeds, twice over.
+**Cost.** The replies that the bound cuts off are lost. Together they take less than twice the time of the one that succeeds.

@@ -12,3 +12,6 @@ Without a queue, the paced rate is 1.25 times the completion rate, so a lane bel
 **Tests.** `ControllerTest.BurstsOnAnIdlePathDoNotProlongThePressureOfAHalt`, and every test of `sim/slow_link_test.cpp`, which ends with bursts and requires that none is refused.
 
 **Cost.** An overload that consists only of bursts with idle gaps leaves the pressure, and enters it again once its orders are late.
+
+**Not confirmed.** The maker's case passes on real processes. The case with 3,000 clients on seven validators could not be judged: on the starved cores at hand, its control missed the latency bound too.
+Its runs had 1 to 6,117 failed orders after the halt, and the control none. It needs a run on idle cores.
