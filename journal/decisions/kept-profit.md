@@ -72,4 +72,5 @@ The net floor costs almost nothing at a right mark, and protects the other side 
 because that leg is what pays when the paused market really falls. With deviations of 7% and 5%, the four floors' mean losses were within 1 USD of each other.
 
 One account can still cost the paused side more than in version 4: the part of its recent losses that its deposit had covered is no longer kept.
+[X111](../bugs/x111-earlier-loss-removes-pause-floor.md) therefore added a lower bound, the net gain of jumps. The table does not include it.
 [X76](../bugs/x76-pause-keeps-profit-never-earned.md) changed which jumps count, and [X65](../bugs/x65-unpaused-wrong-mark-pays-other-loss.md) which marks freeze.

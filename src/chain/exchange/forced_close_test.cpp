@@ -30,6 +30,18 @@ class ForcedClose : public VersionedVenueTest {
     }
   }
 
+  // Returns an account that is long 1 of `other_market` with 100 USD. From version 5 on, the 60 best bids cannot fill,
+  // since they would open a position in a delisted market. The next is at 960.
+  AccountIndex add_long_behind_unfillable_bids() {
+    const AccountIndex account = add_account(to_usd(100));
+    trade(account, counterparty, 1, 1'000, other_market);
+    place(counterparty, 1, 960, other_market);
+    for (int count = 0; count < 60; ++count) place(maker, 1, 999, other_market);
+    EXPECT_TRUE(exchange.set_market_state(other_market, MarketState::delisted));
+    advance_block();
+    return account;
+  }
+
   // Reports `price` in a new block, and returns the guarantees that the move violates.
   std::set<std::string> check_report(int64_t price) {
     advance_block();
@@ -96,6 +108,25 @@ TEST_P(ForcedClose, EqualGroupsGetEqualTreatment) {
   for (const AccountIndex account : traders) equities.insert(get_view(account).equity);
   EXPECT_EQ(*equities.begin() > to_usd(1'000), select_by_version(false, true));
   EXPECT_EQ(get_position(counterparty) == -6'000, select_by_version(false, true));
+}
+
+TEST_P(ForcedClose, OrdersThatCannotFillUseNoAllowance) {
+  const AccountIndex account = add_long_behind_unfillable_bids();
+  set_price(890, other_market);
+  EXPECT_EQ(finish_block<FillEvent>(account).at(0).price, Price(select_by_version(999, 960)));
+  EXPECT_GE(get_view(account).equity, to_usd(50));
+}
+
+TEST_P(ForcedClose, KnownIssueX110OrdersThatCannotFillUseTheStepsOfAStop) {
+  const AccountIndex account = add_long_behind_unfillable_bids();
+  ASSERT_EQ(apply(account, make_stop(-1, 980, other_market)), "ok");
+  set_price(890, other_market);
+  const FillType type = finish_block<FillEvent>(account).at(0).type;
+  if (select_by_version(true, false)) {
+    EXPECT_EQ(type, FillType::taker);
+  } else {
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(type, FillType::taker) << "X110: the stop did not fill", "X110: ");
+  }
 }
 
 TEST_P(ForcedClose, HigherMarginRateTakesNoEquity) {

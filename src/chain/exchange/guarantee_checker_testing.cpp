@@ -137,9 +137,9 @@ Result<> check_book_was_tried(const Step& step, AccountIndex account, const Fill
   const auto [low, high] = get_mark_range(step, fill.market);
   const int64_t notional =
       compute_value(market, low, std::abs(step.before.get_position(account, fill.market).size.value));
-  const auto visit_count = std::ssize(select_events<FillEvent>(step.events, account)) +
-                           std::ssize(select_events<OrderCancelledEvent>(step.events));
-  if (visit_count > std::min<int64_t>(16 + notional / to_usd(25).value, 2'048) ||
+  const auto fill_count = std::ssize(select_events<FillEvent>(step.events, account));
+  const auto visit_count = fill_count + std::ssize(select_events<OrderCancelledEvent>(step.events));
+  if (fill_count > 16 + notional / to_usd(25).value || visit_count > 2'048 ||
       market.status.state == MarketState::settled)
     return {};
   for (AccountIndex maker = 0; maker < step.after.accounts.size(); ++maker) {

@@ -75,12 +75,13 @@ class GroupLiquidation {
                        position->market);
     });
 
-    const int64_t kept_steps = compute_kept_budget(&CascadeLimits::liquidation_steps, compute_turn_steps(notional_));
-    const int64_t kept_work = compute_kept_budget(&CascadeLimits::liquidation_work, max_money);
+    if (is_limited_) fills_left_ = compute_turn_steps(notional_);
+    const int64_t kept_steps = compute_kept_budget(&CascadeLimits::liquidation_steps);
+    const int64_t kept_work = compute_kept_budget(&CascadeLimits::liquidation_work);
     budget.liquidation_steps -= kept_steps;
     budget.liquidation_work -= kept_work;
     for (Position* position : positions_) sell_on_book(*position);
-    const bool is_allowance_used = !budget.can_liquidate();
+    const bool is_allowance_used = !has_allowance();
     // Valuing the makers of one slice can overdraw the book's half. That is charged after deleveraging.
     const int64_t overdrawn_work = std::max<int64_t>(-budget.liquidation_work, 0);
     budget.liquidation_steps += kept_steps;
@@ -125,15 +126,18 @@ class GroupLiquidation {
     return margins;
   }
 
-  // What the book may not use of the block's `budget`. A turn gets `allowance`, up to half of a whole block's, so a
+  // What the book may not use of the block's `budget`. A turn gets up to half of a whole block's, so a
   // supply of one-lot orders cannot postpone deleveraging. A turn that gets less leaves no budget for deleveraging, and
   // so waits for the next block.
-  int64_t compute_kept_budget(int64_t CascadeLimits::* budget, int64_t allowance) const {
+  int64_t compute_kept_budget(int64_t CascadeLimits::* budget) const {
     const int64_t remainder = state_.budget.*budget;
     if (!is_limited_) return kind_ == TurnKind::first ? 0 : remainder / 2;
     const int64_t limit = state_.budget.initial_limits.*budget;
-    return std::max<int64_t>(remainder - std::min(allowance, limit - limit / 2), 0);
+    return std::max<int64_t>(remainder - (limit - limit / 2), 0);
   }
+
+  // Cancelling an order that cannot fill uses the block's budget, but none of `fills_left_`.
+  bool has_allowance() const { return fills_left_ > 0 && state_.budget.can_liquidate(); }
 
   // Whether the turn has reached its goal.
   bool check_safety() {
@@ -165,7 +169,7 @@ class GroupLiquidation {
     Market& market = state_.markets[position.market];
     const Side side = get_opposite(position.get_side());
     const int64_t slice = compute_slice_lots(market, position);
-    while (position.size != 0 && !market.is_settled() && state_.budget.can_liquidate() && !check_safety()) {
+    while (position.size != 0 && !market.is_settled() && has_allowance() && !check_safety()) {
       const int64_t size = std::min(slice, position.get_lots());
       Taker taker{.account = index_,
                   .side = side,
@@ -178,6 +182,7 @@ class GroupLiquidation {
       match(state_, market, taker);
       state_.budget.liquidation_steps = taker.steps_left;
       if (is_limited_ ? taker.remaining_size == size : taker.remaining_size > 0) return;
+      --fills_left_;
     }
   }
 
@@ -216,6 +221,7 @@ class GroupLiquidation {
   boost::container::small_vector<Position*, 8> positions_;  // The group's open positions that have a fresh mark.
   Wide settled_maintenance_ = 0;
   Wide notional_ = 0;  // Of `positions_`, when the turn began.
+  int64_t fills_left_ = INT64_MAX;
 };
 
 // The groups of `account` that have a position for which `is_selected` is true.

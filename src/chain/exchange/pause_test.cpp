@@ -1,4 +1,6 @@
 // What a pause keeps of an account's profit, and what it does to funding.
+#include <gtest/gtest-spi.h>
+
 #include "exchange/assertions_testing.hpp"
 
 namespace tuvalo::exchange {
@@ -22,6 +24,19 @@ class Pause : public VersionedVenueTest {
     trade(other, trader, 60, 1'000, other_market);
   }
 
+  // `other_market` rises in steps of `step_ticks` before `market` wrongly jumps and is paused, and rises again in the
+  // pause. Returns what the short of `market` loses.
+  Money measure_bystander_loss(int64_t step_ticks) {
+    const AccountIndex bystander = add_account(to_usd(10'000));
+    trade(other, trader, 50, 1'000, other_market);
+    trade(trader, bystander, 20, 1'000);
+    for (int64_t price = 1'000 + step_ticks; price <= 1'100; price += step_ticks) set_price(price, other_market);
+    set_price(1'250);
+    pause_market();
+    resume_at(1'000, 1'320);
+    return to_usd(10'000) - get_view(bystander).equity;
+  }
+
   const MarketId market = add_market(make_test_market(), 1'000);
   const MarketId other_market = add_market(make_test_market("OTHER"), 1'000);
   const AccountIndex trader = add_account(to_usd(12'000));
@@ -42,6 +57,17 @@ TEST_P(Pause, KeepsTheProfitBeyondTheLossOfAHedge) {
   set_prices({1'300, 1'100});
   pause_market();
   EXPECT_EQ(get_view(trader).positions.at(other_market).liquidation_price, Price(select_by_version(1'201, 1'301)));
+}
+
+TEST_P(Pause, GradualLossDoesNotOffsetTheGainOfAJump) { EXPECT_EQ(measure_bystander_loss(10), Money(0)); }
+
+TEST_P(Pause, KnownIssueX111LossOfAnEarlierJumpOffsetsTheGainOfAJump) {
+  const Money loss = measure_bystander_loss(100);
+  if (select_by_version(true, false)) {
+    EXPECT_EQ(loss, Money(0));
+  } else {
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(loss, Money(0)) << "X111: the short was deleveraged early", "X111: ");
+  }
 }
 
 TEST_P(Pause, KeepsNoGainFromBeforeThePosition) {

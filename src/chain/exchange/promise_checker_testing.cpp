@@ -336,10 +336,15 @@ Result<> PauseChecker::check_step(const Step& step) {
     if (kept_profit == Money(0)) net_profits_[account] = Money(0);
     if (has_frozen_mark) {
       freeze_equities_[account] = step.before.accounts[account].cross_equity;
-      net_profits_[account] =
-          std::max(net_profits_[account],
-                   kept_profit - compute_recent_loss(step.before, account, /*counts_frozen_marks=*/false));
-      floor = std::min(floor, -compute_recent_loss(step.before, account, /*counts_frozen_marks=*/true));
+      // Without a profit since entry, only jumps count. No gradual loss may use up their gain.
+      Observation jumps = step.before;
+      for (PositionView& position : jumps.accounts[account].positions) position.unrealized_pnl = Money(0);
+      const auto compute_net_profit = [&](bool counts_frozen_marks) {
+        return std::max(kept_profit - compute_recent_loss(step.before, account, counts_frozen_marks),
+                        compute_kept_profit(jumps, account) - compute_recent_loss(jumps, account, counts_frozen_marks));
+      };
+      net_profits_[account] = std::max(net_profits_[account], compute_net_profit(/*counts_frozen_marks=*/false));
+      floor = std::min(floor, compute_net_profit(/*counts_frozen_marks=*/true) - kept_profit);
     }
     const Money equity = step.before.accounts[account].cross_equity - compute_corrected_profit(step, account);
     floor = kept_profit == Money(0) ? Money(0) : std::min(floor, equity - kept_profit);

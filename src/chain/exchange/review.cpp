@@ -118,18 +118,23 @@ void review_account(State& state, AccountIndex index) {
   if (!is_under_water) cancel_unbacked_orders(state, index);
 }
 
-// The recent losses of the cross positions outside `frozen_market`, measured as kept profit is. A gain that they offset
-// is that of a hedge, whose losing leg is what pays for a true fall of the frozen mark.
-Wide compute_offsetting_loss(const State& state, const Account& account, MarketId frozen_market) {
-  Wide loss = 0;
+// The kept profit of `account` less the recent losses of its cross positions outside `frozen_market`, which are
+// measured in the same way. A gain that they offset is that of a hedge, whose losing leg pays for a true fall of the
+// frozen mark. With `counts_only_jumps`, both omit the profit since entry.
+Wide compute_net_kept_profit(const State& state, const Account& account, MarketId frozen_market,
+                             bool counts_only_jumps) {
+  Wide profit = 0;
   for (Position position : account.positions) {
-    if (position.size == 0 || position.is_isolated() || position.market == frozen_market) continue;
+    if (position.size == 0 || position.is_isolated()) continue;
+    const Market& market = state.markets[position.market];
+    if (counts_only_jumps) position.cost = static_cast<int64_t>(market.get_notional(market.get_mark(), position.size));
+    profit += compute_kept_profit(market, position);
+    if (position.market == frozen_market) continue;
     position.size = -position.size;
     position.cost = -position.cost;
-    const Market& market = state.markets[position.market];
-    loss += compute_frozen_gain(market, position, market.get_mark());
+    profit -= compute_frozen_gain(market, position, market.get_mark());
   }
-  return loss;
+  return profit;
 }
 
 bool discover_side(State& state, Market& market, Side side, int64_t level) {
@@ -169,8 +174,13 @@ void raise_equity_floors(State& state, const Market& market) {
       if (profit == 0) continue;
       const Margins& cross = get_cross_margins(state, account);
       const Wide old_floor = std::min<Wide>(cross.kept_profit - profit, account.kept_profit_limit);
-      const Wide loss = state.rules.keeps_only_earned_profit ? compute_offsetting_loss(state, account, market.id) : 0;
-      set_floor(account, cross, std::clamp(cross.kept_profit - loss, old_floor, old_floor + profit));
+      // A gradual loss does not hedge the gain of a jump.
+      const Wide net_profit =
+          state.rules.keeps_only_earned_profit
+              ? std::max(compute_net_kept_profit(state, account, market.id, /*counts_only_jumps=*/false),
+                         compute_net_kept_profit(state, account, market.id, /*counts_only_jumps=*/true))
+              : cross.kept_profit;
+      set_floor(account, cross, std::clamp(net_profit, old_floor, old_floor + profit));
       if (account.open_position_count < 2) continue;
       if (!state.add_to_review_queue(index) && state.move.is_active()) state.move.changed_accounts.push_back(index);
     }

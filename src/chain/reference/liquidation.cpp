@@ -85,13 +85,13 @@ bool Model::check_safety(AccountIndex account, Group group, Turn turn) {
          find_closing_step(account, group).value_or(INT64_MAX) >= find_last_step();
 }
 
-void Model::sell_slices(AccountIndex account, MarketId market, Turn turn) {
+void Model::sell_slices(AccountIndex account, MarketId market, Turn turn, int64_t& fills_left) {
   const Group group = get_group(account, market);
   const auto get_lots = [&] { return abs(get_holding(account, market).size); };
   const Side side = get_holding(account, market).size > 0 ? Side::sell : Side::buy;
   const int sign = to_sign(side);
   const Integer slice = get_slice(account, market);
-  while (get_lots() > 0 && can_liquidate() && !check_safety(account, group, turn)) {
+  while (get_lots() > 0 && fills_left > 0 && can_liquidate() && !check_safety(account, group, turn)) {
     // The price with its least fee is within the limit.
     const Integer price = sign * round_down(Integer(sign * get_closing_limit(account, market)) * 1'000'000,
                                             1'000'000 + sign * get_least_liquidation_ppm(market));
@@ -99,6 +99,7 @@ void Model::sell_slices(AccountIndex account, MarketId market, Turn turn) {
     PlaceOrder order{0, market, side, Price(static_cast<int64_t>(price)), size, TimeInForce::ioc, true};
     match(account, order, /*is_liquidation=*/true, work_.steps);
     if (rules_.limits_forced_closes ? order.size == size : order.size.value > 0) return;
+    --fills_left;
   }
 }
 
@@ -126,19 +127,19 @@ void Model::liquidate(AccountIndex account, Group group, Turn turn) {
     if (is_limited) return std::max<int64_t>(left - allowance, 0);
     return turn == Turn::first ? 0 : left / 2;
   };
-  const int64_t kept_steps =
-      get_kept(work_.steps, std::min((block_work_.steps + 1) / 2, get_turn_steps(account, markets)));
+  const int64_t kept_steps = get_kept(work_.steps, (block_work_.steps + 1) / 2);
   const int64_t kept_work = get_kept(work_.liquidation, (block_work_.liquidation + 1) / 2);
   work_.steps -= kept_steps;
   work_.liquidation -= kept_work;
+  int64_t fills_left = is_limited ? get_turn_steps(account, markets) : INT64_MAX;
   for (const MarketId market : markets) {
-    if (listings_[market].state != MarketState::settled) sell_slices(account, market, turn);
+    if (listings_[market].state != MarketState::settled) sell_slices(account, market, turn, fills_left);
   }
   bool is_due = needs_backstop(account, group);
   if (turn == Turn::closing) {
     const int64_t step = find_closing_step(account, group).value_or(INT64_MAX);
     is_due = step <= move_.step + (bug_ == Bug::closes_one_step_late ? 1 : 0) ||
-             (step < find_last_step() && !can_liquidate());
+             (step < find_last_step() && (fills_left == 0 || !can_liquidate()));
   }
   const int64_t overdrawn_work = std::max<int64_t>(-work_.liquidation, 0);
   work_.steps += kept_steps;

@@ -5,6 +5,24 @@ namespace tuvalo::reference {
 
 using namespace protocol;
 
+namespace {
+
+// How far the mark has moved in the direction of `sign` since a jump that counts for `holding`.
+int64_t compute_jump_ticks(const Listing& listing, const Holding& holding, int sign) {
+  int64_t daily_ticks = 0;
+  for (const std::set<int64_t>& marks : listing.jump_marks) {
+    for (const int64_t mark : marks) daily_ticks = std::max(daily_ticks, sign * (listing.mark - mark));
+  }
+  int64_t own_ticks = 0;
+  for (size_t index = holding.jump_count; index < listing.jumps.size(); ++index) {
+    if (index + 16 >= listing.jumps.size())
+      own_ticks = std::max(own_ticks, sign * (listing.mark - listing.jumps[index]));
+  }
+  return std::min(daily_ticks, own_ticks);
+}
+
+}  // namespace
+
 bool Model::is_fresh(MarketId market) const {
   const Listing& listing = listings_[market];
   if (listing.state == MarketState::settled) return true;
@@ -84,10 +102,21 @@ void Model::update_freeze(MarketId market) {
       const Integer other_profit = get_valuation(account).kept_profit - profit;
       const Integer old_floor = std::min(other_profit, traders_[account].kept_profit_limit);
       Integer net_profit = other_profit + profit;
+      Integer net_jump_gain;
       for (const MarketId other : list_markets(account, Group())) {
-        if (other != market && rules_.keeps_only_earned_profit)
-          net_profit -= get_doubtful_gain(account, other, listings_[other].mark, -1);
+        if (!rules_.keeps_only_earned_profit) break;
+        const Holding& holding = get_holding(account, other);
+        const auto get_jump_gain = [&](int direction) {
+          const Integer size = direction * holding.size;
+          return get_value(other, compute_jump_ticks(listings_[other], holding, size.sign()), abs(size));
+        };
+        if (get_kept_profit(account, other) > 0) net_jump_gain += get_jump_gain(1);
+        if (other == market) continue;
+        net_profit -= get_doubtful_gain(account, other, listings_[other].mark, -1);
+        net_jump_gain -= get_jump_gain(-1);
       }
+      // Only the losses of jumps offset the gains of jumps.
+      net_profit = std::max(net_profit, net_jump_gain);
       set_floor(account, std::max(old_floor, std::min(old_floor + profit, net_profit)));
       if (count_positions(account) < 2) continue;
       add_to_review_queue(account);

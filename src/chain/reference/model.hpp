@@ -263,7 +263,7 @@ class Model {
   Integer get_equity_at_reports(AccountIndex account, Group group) const;
   bool is_under_water_at_reports(AccountIndex account, Group group) const;
   bool check_safety(AccountIndex account, Group group, Turn turn);
-  void sell_slices(AccountIndex account, MarketId market, Turn turn);
+  void sell_slices(AccountIndex account, MarketId market, Turn turn, int64_t& fills_left);
   void liquidate(AccountIndex account, Group group, Turn turn);
   void run_turn(AccountIndex account, Turn turn, const std::function<bool(Group)>& is_selected);
   void run_liquidations();
