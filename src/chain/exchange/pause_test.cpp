@@ -93,6 +93,20 @@ TEST_P(Pause, WrongMarkSetsNoFunding) {
   EXPECT_EQ(get_view(trader).positions.at(0).unsettled_funding == Money(0), select_by_version(false, true));
 }
 
+TEST_P(Pause, KnownIssueX113WrongMarkSetsFundingIfTheHourEndsBeforeThePause) {
+  MarketParameters parameters = make_test_market();
+  parameters.oracle_max_age_ms = 10'000;
+  ASSERT_TRUE(exchange.update_market(market, parameters));
+  trade(trader, other, 10, 1'000);
+  place(other, -100, 1'001);
+  set_price(1'100);
+  while (time_ms < funding_interval_ms + 10'000) advance_block(5'000);
+  pause_market();
+  resume_at(1'000, 1'000);
+  const Money funding = get_view(trader).positions.at(0).unsettled_funding;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(funding, Money(0)) << "X113: the wrong mark set funding", "X113: ");
+}
+
 TEST_P(Pause, LiquidationPriceOmitsTheDueFundingOfAStaleMarket) {
   open_hedge();
   MarketParameters parameters = make_test_market();
