@@ -87,6 +87,8 @@ HttpResult describe_withdrawal(const SharedState& shared, std::string_view id_te
   const std::optional<Checkpoint> checkpoint = observations.find_checkpoint(index);
   const auto [state, call_data] = find_next_step(shared, index, checkpoint);
   if (state == "waiting_for_checkpoint" && lacks_checkpoint) return behind_error;
+  if (state != "paid" && shared.problems.contains("evm_head"))
+    return make_http_error(503, "this process's latest EVM block is too old; ask another bridge");
   const uint64_t hold_end_time_s = observations.contract->history.hold_end_time_s;
   const Payment payment = observations.contract->history.get_payment(observations.log.get_leaf(index));
   return make_json_response(

@@ -298,6 +298,25 @@ TEST_F(WatcherTest, OnlyAProcessThatIsNotBehindSaysThatAWithdrawalIsNotPublished
   EXPECT_EQ(fetch_status(), 503);
 }
 
+TEST_F(WatcherTest, AProcessWithAnOldEvmHeadReportsOnlyAPaidWithdrawal) {
+  view.withdrawals = make_withdrawals(1);
+  view.withdrawal_count = 1;
+  const Hash leaf = protocol::compute_hash(view.withdrawals[0]);
+  crypto::MerkleAccumulator tree;
+  tree.append(leaf);
+  view.withdrawal_root = tree.get_root();
+  const auto fetch_status = [&](uint64_t head_time_s) {
+    contract.head.time_s = head_time_s;
+    EXPECT_TRUE(poll());
+    const auto& [id, amount, destination] = view.withdrawals[0];
+    return answer_request(process.shared, {.method = "GET", .path = "/v1/withdrawals/" + to_hex(id)}).status;
+  };
+  EXPECT_EQ(fetch_status(UINT32_MAX), 200);
+  EXPECT_EQ(fetch_status(1'000), 503);
+  contract.history.payments[leaf] = {test_amount_micro_usd};
+  EXPECT_EQ(fetch_status(1'000), 200);
+}
+
 TEST_F(WatcherTest, ARecoveryTakesOnlyThePresentKeysOfALiveValidator) {
   EXPECT_THAT(create_client().fetch_live_view(0s).error().message, HasSubstr("may have retired keys"));
   view.is_live = true;
