@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "crypto/random.hpp"
 #include "wallet/keccak.hpp"
 
 namespace tuvalo::evm {
@@ -14,6 +15,9 @@ constexpr Duration receipt_poll_interval = 100ms;
 constexpr Duration refusal_retry_interval = 1s;
 // execute_call() retries for this long before anything is sent, because the next request may reach another backend.
 constexpr Duration preparation_timeout = 3s;
+// Signatures are deterministic. Without a random gas limit, two processes that make the same call would sign the same
+// transaction, and each would take its receipt for its own.
+constexpr uint64_t gas_offset_count = 16'384;
 
 // The texts are those of geth, reth, Nethermind and anvil. A missed one only delays a transaction.
 bool is_already_known(const Error& error) {
@@ -45,7 +49,7 @@ Result<Transaction> TransactionSender::build_transaction(const Call& call, Purpo
   const FeeInputs inputs{.fee_limit_wei = options_.max_fee_gwei * wei_per_gwei,
                          .base_fee_wei = TUVALO_TRY(rpc_.fetch_block("latest")).base_fee_wei,
                          .suggested_priority_fee_wei = TUVALO_TRY(rpc_.fetch_quantity("eth_maxPriorityFeePerGas")),
-                         .gas_limit = gas + gas / 4,
+                         .gas_limit = gas + gas / 4 + (purpose == Purpose::foreground ? gas_offset_ : 0),
                          .balance_wei = TUVALO_TRY(rpc_.fetch_balance(get_address())),
                          .pending_fees = attempts_.pending_fees};
   const Fees fees = purpose == Purpose::urgent ? choose_urgent_fees(inputs) : choose_ordinary_fees(inputs);
@@ -105,6 +109,7 @@ std::optional<Receipt> TransactionSender::find_receipt() {
 
 Result<Receipt> TransactionSender::execute_for_purpose(const Call& call, Duration timeout, Purpose purpose) {
   attempts_ = {};
+  gas_offset_ = crypto::get_system_random().generate_u64() % gas_offset_count;
   sent_hashes_.clear();
   const auto send = [&]() -> Result<std::optional<Word>> {
     uint64_t nonce = std::max(next_nonce_, attempts_.nonce);

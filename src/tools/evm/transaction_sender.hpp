@@ -75,6 +75,7 @@ class TransactionSender {
   std::chrono::steady_clock::time_point resend_time_;
   // These are of execute_call().
   std::map<Word, uint64_t> sent_hashes_;  // with each nonce
+  uint64_t gas_offset_ = 0;               // random, and added to the gas limit
   uint64_t next_nonce_ = 0;               // after that of the last receipt, which a backend that lags does not count
 };
 

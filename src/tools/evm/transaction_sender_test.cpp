@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <boost/json.hpp>
+#include <set>
 
 namespace tuvalo::evm {
 namespace {
@@ -79,6 +80,13 @@ TEST_F(TransactionSenderTest, OnlyAReceiptSettlesACallThatWasSent) {
     EXPECT_TRUE(sender.execute_call(call));
     EXPECT_FALSE(sender.may_have_effect());
   }
+}
+
+TEST_F(TransactionSenderTest, TwoSendersOfOneCallSignDifferentTransactions) {
+  is_included = true;
+  std::set<Word> hashes;
+  for (int count = 0; count < 4; ++count) hashes.insert(make_sender().execute_call(call).value().transaction_hash);
+  EXPECT_GT(hashes.size(), 1);
 }
 
 TEST_F(TransactionSenderTest, ACallWithoutGasIsNotSent) {
