@@ -189,7 +189,6 @@ contract TuvaloBridge is BridgeAuthority, ReentrancyGuard {
         DisputeEnd memory end = _disputeEnds[generation][withdrawalRoot];
         require(end.time != 0, UnknownCheckpoint(withdrawalRoot));
         require(block.timestamp >= end.time && block.number >= end.blockNumber, DisputePeriodOpen(end.time));
-        require(address(predecessor) == address(0) || predecessor.isLocked(), PredecessorUnlocked());
         uint256 availableAmount = getAvailableAmount();
         uint256 totalFee = 0;
         for (uint256 index = 0; index < withdrawals.length; ++index) {
@@ -221,6 +220,8 @@ contract TuvaloBridge is BridgeAuthority, ReentrancyGuard {
         Signature[] calldata signatures
     ) external nonReentrant {
         require(block.timestamp < expiryTime, RecoveryExpired(expiryTime));
+        // Only the opening depends on the predecessor, whose governing set keeps its keys after it has retired.
+        require(generation > 0 || address(predecessor) == address(0) || predecessor.isLocked(), PredecessorUnlocked());
         _recover(epoch, nextSet, abi.encode(hourlyAmount, dailyAmount, expiryTime), signers, signatures);
         _setLimits(hourlyAmount, dailyAmount);
     }

@@ -11,9 +11,10 @@ The options were weighed on paper, and only the chosen ones were built.
 |---|---|
 | The chain starts a new tree | Rejected. It needs a new rule and a vote, and strands every unpaid leaf |
 | The new contract refuses leaves below an index | Rejected. Blocked recipients and amounts below the fee leave unpaid leaves at any index |
-| **The new contract asks its predecessor what it has paid, and pays only while that is locked** | Chosen. One more call for each withdrawal, and no condition on the old state |
+| **The new contract asks its predecessor what it has paid, and opens only while that is locked** | Chosen. One more call for each withdrawal, and no condition on the old state |
 
-The bridge reads the predecessor's payments once, and stores them with its history.
+The bridge reads the predecessor's payments up to the opening once, and stores them with its history.
+The first design required the lock for every payment, which was [wrong](../bugs/b54-retired-keys-freeze-successor.md).
 
 ## The funds
 

@@ -437,7 +437,7 @@ test("an outage of the EVM chain uses up neither a dispute period nor a hold", a
   assert.equal(await bridge.getBalance(checkpoint.withdrawals[0].recipient), 10n * usd);
 });
 
-test("a successor starts locked, and pays only what its locked predecessor has not", async () => {
+test("a successor opens once its predecessor is locked, and then pays only what that has not", async () => {
   const predecessor = await deployFundedBridge({ hourlyLimit: 15n * usd });
   const checkpoint = await submitPayableCheckpoint(
     predecessor,
@@ -449,10 +449,13 @@ test("a successor starts locked, and pays only what its locked predecessor has n
   const successor = await TestBridge.deploy(evm, set, { ...overrides, token: predecessor.token.address });
   await predecessor.token.send("mint", successor.contract.address, 100n * usd);
   await assert.rejects(successor.submitCheckpoint(set, checkpoint), /BridgeLocked/);
+  await assert.rejects(successor.recover(set, 1, set), /PredecessorUnlocked/);
+  await predecessor.lock(set);
+  await successor.recover(set, 1, set);
+  // The predecessor's keys can stop neither a recovery nor a payment (B54).
+  await predecessor.recover(set, 1, set);
   await successor.recover(set, 1, set);
   await submitPayableCheckpoint(successor, checkpoint.withdrawals);
-  await assert.rejects(successor.pay(checkpoint), /PredecessorUnlocked/);
-  await predecessor.lock(set);
   await successor.pay(checkpoint);
   for (const { recipient } of checkpoint.withdrawals) assert.equal(await predecessor.getBalance(recipient), 10n * usd);
 });

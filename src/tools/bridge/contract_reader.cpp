@@ -17,6 +17,11 @@ constexpr size_t max_poll_page_count = 32;
 constexpr size_t max_read_error_count = 10;
 constexpr Duration read_retry_interval = 200ms;
 constexpr const char* history_file_name = "history";
+constexpr std::string_view recovery_event = "Recovered(uint64,uint32,(bytes32,bytes32,uint64)[])";
+
+bool has_event(const Log& log, std::string_view signature) {
+  return !log.topics.empty() && log.topics[0] == hash_signature(signature);
+}
 
 // `offset_index` is the index of the word that holds the array's offset.
 Result<BridgeSet> read_set(const AbiReader& data, uint64_t offset_index) {
@@ -63,9 +68,7 @@ void Payments::decode_from(Decoder& decoder) {
 }
 
 Result<> ContractHistory::apply_log(const Log& log) {
-  const auto is_event = [&](std::string_view signature) {
-    return !log.topics.empty() && log.topics[0] == hash_signature(signature);
-  };
+  const auto is_event = [&](std::string_view signature) { return has_event(log, signature); };
   const Word topic = log.topics.size() > 1 ? log.topics[1] : Word{};
   const uint64_t topic_number = TUVALO_TRY(AbiReader(topic).read_uint(0));
   const AbiReader data(log.data);
@@ -91,7 +94,7 @@ Result<> ContractHistory::apply_log(const Log& log) {
     hold_end_time_s = TUVALO_TRY(data.read_uint(0));
     hold_block = log.block.number;
     ++hold_count;
-  } else if (is_event("Recovered(uint64,uint32,(bytes32,bytes32,uint64)[])")) {
+  } else if (is_event(recovery_event)) {
     generation = TUVALO_TRY(data.read_uint(0));
     sets = {{Epoch(TUVALO_TRY(data.read_uint(1))), InstalledSet{TUVALO_TRY(read_set(data, 2))}}};
     is_locked = false;
@@ -179,14 +182,27 @@ Result<bool> ContractReader::fetch_logs() {
   return true;
 }
 
-Result<bool> ContractReader::read_predecessor(const Address& predecessor) {
+// After the opening, retired keys can unlock the predecessor and pay any leaf, which must not count as funds.
+Result<bool> ContractReader::read_predecessor(const Address& predecessor, ContractHistory& history) {
   if (predecessor == Address{} || final_.history.inherited_paid_micro_usd) return true;
-  if (!predecessor_reader_)
+  if (!predecessor_reader_) {
     predecessor_reader_ = std::make_unique<ContractReader>(rpc_, first_block_, FinalHistory{.contract = predecessor});
+    predecessor_reader_->keeps_final_logs_ = true;
+  }
   const ContractStatePtr state = TUVALO_TRY(predecessor_reader_->poll_state());
   if (!state) return false;
-  if (!state->history.is_locked) return make_error("the earlier contract {} is not locked", format_data(predecessor));
-  final_.history.inherit_payments(state->history, final_.contract);
+  const auto opening = std::ranges::find_if(logs_, [](const Log& log) { return has_event(log, recovery_event); });
+  if (opening == logs_.end() && !state->history.is_locked)
+    return make_error("the earlier contract {} is not locked", format_data(predecessor));
+  const uint64_t last_block = opening == logs_.end() ? state->head.number : opening->block.number;
+  if (state->head.number < last_block)
+    return make_error("the EVM node's latest block {} is before the opening's, {}", state->head.number, last_block);
+  ContractHistory inherited = predecessor_reader_->final_.history;
+  for (const Log& log : predecessor_reader_->logs_) {
+    if (log.block.number <= last_block) TUVALO_TRY(inherited.apply_log(log));
+  }
+  final_.history.inherit_payments(inherited, final_.contract);
+  history.inherit_payments(inherited, final_.contract);
   predecessor_reader_.reset();
   return true;
 }
@@ -236,7 +252,6 @@ Result<ContractStatePtr> ContractReader::read_view() {
 
   const Bytes reply = TUVALO_TRY(chain_.call_contract(final_.contract, encode_call("getSummary()")));
   const ContractSummary summary = TUVALO_TRY(decode_summary(final_.contract, reply));
-  if (!TUVALO_TRY(read_predecessor(summary.predecessor))) return nullptr;
   ContractState state{.head = head, .summary = summary, .history = final_.history};
   for (const Log& log : logs_) TUVALO_TRY(state.history.apply_log(log));
   state.history.next_block = next_block_;
@@ -250,7 +265,8 @@ Result<ContractStatePtr> ContractReader::read_view() {
         first_block_, list_counters(state.history), state.summary.counters);
   }
   rewind_block_count_ = min_rewind_block_count;
-  TUVALO_TRY(advance_final_history(state.history));
+  if (!TUVALO_TRY(read_predecessor(summary.predecessor, state.history))) return nullptr;
+  if (!keeps_final_logs_) TUVALO_TRY(advance_final_history(state.history));
   state.final_deposit_count = final_.history.deposits.size();
   if (!final_.history.sets.empty()) state.final_governing_set = *final_.history.sets.begin();
   state.scan_number = scan_number_;

@@ -143,8 +143,9 @@ class ContractReader {
   void rewind_logs(uint64_t block);
   // Returns false if it stopped before the head.
   Result<bool> fetch_logs();
-  // Returns false if it has more pages of the predecessor's logs to read.
-  Result<bool> read_predecessor(const evm::Address& predecessor);
+  // Returns false if it has more pages of the predecessor's logs to read. Otherwise `final_` and `history`, which
+  // has the effect of `logs_`, include what the predecessor paid before this contract's opening.
+  Result<bool> read_predecessor(const evm::Address& predecessor, ContractHistory& history);
   // Moves the logs of final blocks into `final_`, once `history` has confirmed them.
   Result<> advance_final_history(const ContractHistory& history);
 
@@ -158,6 +159,7 @@ class ContractReader {
   uint64_t page_blocks_ = max_page_blocks;
   uint64_t rewind_block_count_ = min_rewind_block_count;  // at the next mismatch with the summary
   std::unique_ptr<ContractReader> predecessor_reader_;
+  bool keeps_final_logs_ = false;  // in `logs_`, for the successor's reader
   bool keeps_view_ = false;
   ContractStatePtr state_;
   uint64_t scan_number_ = 0;

@@ -1,5 +1,7 @@
 #include "bridge/contract_reader.hpp"
 
+#include <gtest/gtest-spi.h>
+
 #include <boost/json.hpp>
 
 #include "bridge/bridge_testing.hpp"
@@ -15,6 +17,7 @@ using testing::IsEmpty;
 
 constexpr uint64_t finality_block_count = 4;
 constexpr Address contract_address{1};
+constexpr Address predecessor_address{2};
 
 // The blocks of one backend, by number. Each has a deposit of that many micro-USD, or none.
 struct TestChain {
@@ -46,12 +49,12 @@ struct TestChain {
   }
 
   // Block 1 has the constructor's log.
-  json::array list_logs(uint64_t first_block, uint64_t last_block) const {
+  json::array list_logs(const Address& address, uint64_t first_block, uint64_t last_block) const {
     json::array logs;
     for (uint64_t number = first_block; number <= last_block && number < blocks.size(); ++number) {
       const auto add_log = [&](std::string_view event, uint64_t topic, const std::vector<AbiValue>& values) {
         logs.push_back(
-            {{"address", format_data(contract_address)},
+            {{"address", format_data(address)},
              {"blockNumber", format_quantity(number)},
              {"blockHash", format_data(blocks[number].hash)},
              {"logIndex", "0x0"},
@@ -60,6 +63,11 @@ struct TestChain {
       };
       if (number == 1)
         add_log("HandoverSubmitted(uint32,(bytes32,bytes32,uint64)[],uint64)", 0, {encode_array({}), encode_uint(0)});
+      if (has_predecessor && address == predecessor_address && (number == 2 || number == 4))
+        add_log("WithdrawalPaid(bytes32,uint256,uint256)", number, {encode_uint(10 * number), encode_uint(0)});
+      if (has_predecessor && address == contract_address && number == 3)
+        add_log("Recovered(uint64,uint32,(bytes32,bytes32,uint64)[])", 0,
+                {encode_uint(1), encode_uint(0), encode_array({})});
       if (const uint64_t amount = blocks[number].deposit_amount; amount > 0)
         add_log("Deposited(uint64,uint8,bytes16,uint64)", count_deposits(number),
                 {encode_uint(0), encode_uint(0), encode_uint(amount)});
@@ -68,6 +76,8 @@ struct TestChain {
   }
 
   std::vector<Block> blocks{{Word{1}}, {Word{2}}};
+  // The predecessor pays 20 in block 2 and 40 in block 4, and is unlocked. The contract opens in block 3.
+  bool has_predecessor = false;
 };
 
 // The provider is a mock that passes each request to the backend of its method, or else to `chain`.
@@ -90,13 +100,22 @@ class ContractReaderTest : public testing::Test {
     const uint64_t first_block =
         has_hash ? backend.find_number(selector.at("blockHash")) : read_number(selector.at("fromBlock"));
     if (has_hash && first_block > head) return make_error("unknown block");
+    const bool is_predecessor =
+        json::serialize(parameters[0]).find(format_data(predecessor_address)) != std::string::npos;
     if (method == "eth_getLogs") {
       ++log_request_count;
       if (first_block < first_retained_block) return make_error("pruned history unavailable");
-      return json::value(backend.list_logs(first_block, has_hash ? first_block : read_number(selector.at("toBlock"))));
+      return json::value(backend.list_logs(is_predecessor ? predecessor_address : contract_address, first_block,
+                                           has_hash ? first_block : read_number(selector.at("toBlock"))));
     }
-    std::vector summary(16, encode_uint(0));
+    std::vector summary(18, encode_uint(0));
     summary[12] = encode_uint(backend.count_deposits(first_block + 1));
+    if (is_predecessor) {
+      summary[14] = encode_uint(60);
+    } else if (backend.has_predecessor) {
+      summary[8] = encode_uint(1);
+      summary[17] = encode_address(predecessor_address);
+    }
     return json::value(format_data(encode_tuple(summary).bytes));
   }
 
@@ -199,6 +218,13 @@ TEST_F(ContractReaderTest, BlocksWithoutLogsTakeNoRequestEach) {
   EXPECT_LE(request_count, 5 + finality_block_count);
 }
 
+TEST_F(ContractReaderTest, KnownIssueB55AnOldPageOfLogsTakesFewRequests) {
+  chain.add_blocks(1, 100);
+  chain.add_blocks(1'000);
+  EXPECT_THAT(read_final_amounts(), ElementsAre(100));
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(request_count, 20), "request_count");
+}
+
 TEST_F(ContractReaderTest, AReorganizationThatAddsADepositToAnEmptyBlockIsNoticed) {
   TestChain winner = chain;
   chain.add_blocks(2);
@@ -207,6 +233,13 @@ TEST_F(ContractReaderTest, AReorganizationThatAddsADepositToAnEmptyBlockIsNotice
   winner.add_blocks(finality_block_count);
   chain = winner;
   EXPECT_THAT(read_final_amounts(), ElementsAre(200));
+}
+
+TEST_F(ContractReaderTest, APredecessorHasNoEffectAfterTheOpening) {
+  chain.has_predecessor = true;
+  chain.add_blocks(10);
+  EXPECT_EQ(reader->read_state().value()->history.inherited_paid_micro_usd, 20);
+  EXPECT_EQ(reader->get_final_history().history.inherited_paid_micro_usd, 20);
 }
 
 TEST_F(ContractReaderTest, AStoredHistoryNeedsNoPrunedLog) {
