@@ -1,9 +1,11 @@
-# B55: a first start reads 64 headers for each page of logs (open)
+# B55: a first start read 64 headers for each page of logs, one at a time
 
 **Found by** an independent tester (a model). A bridge without `history` took 54 s and 997 requests for 15 pages, where 0.6.0 takes 2.4 s and 35. It guards nothing meanwhile.
 
-**Cause.** B20's fix follows 64 parent hashes, one request each, to the last log of every page.
+**Cause.** B20's fix follows 64 parent hashes to the last log of every page, and each request needed the reply before it.
 
-**Not fixed.** Comparing only the header at the log's number would let one backend on an old fork answer both requests, which is B20 again. Fetching the 64 headers by number in one batch and checking their parent hashes would keep the check. It needs batches in `RpcClient`, and a fallback for providers without them.
+**Fix.** The headers are first fetched by number, on 8 connections, into the cache of parent hashes. The check is unchanged, and fetches by hash whatever is missing. Comparing only the header at the log's number was rejected: one backend on an old fork could answer both requests, which is B20 again.
 
-**Test.** `ContractReaderTest.KnownIssueB55AnOldPageOfLogsTakesFewRequests`.
+**Cost.** The number of requests is the same, so a provider's rate limit still slows the scan.
+
+**Test.** `ContractReaderTest.TheHeadersAboveAnOldLogAreNotRequestedOneAfterAnother`.

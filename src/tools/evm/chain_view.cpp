@@ -30,6 +30,11 @@ Result<bool> ChainView::is_ancestor(const BlockId& block, BlockId descendant) {
     descendant = TUVALO_TRY(fetch_header(format_quantity(number))).get_id();
     if (descendant.number != number)
       return make_error("the EVM node returned block {}, expected {}", descendant.number, number);
+    // This only fills the cache, where a header of another fork has another key.
+    if (!parent_hashes_.contains(parent_hashes_.at(descendant.hash))) {
+      for (const BlockHeader& header : rpc_.fetch_blocks(block.number + 1, number - 1))
+        parent_hashes_.emplace(header.hash, header.parent_hash);
+    }
   }
   for (; descendant.number > block.number; --descendant.number) {
     if (!parent_hashes_.contains(descendant.hash)) {

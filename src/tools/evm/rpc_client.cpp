@@ -3,6 +3,7 @@
 #include <boost/algorithm/string/replace.hpp>
 #include <boost/json.hpp>
 #include <charconv>
+#include <future>
 #include <map>
 #include <thread>
 
@@ -12,6 +13,7 @@ namespace {
 namespace json = boost::json;
 
 constexpr size_t max_error_bytes = 300;
+constexpr size_t block_client_count = 8;
 // The wait after status 429 doubles from the first to the last.
 constexpr Duration min_backoff = 100ms;
 constexpr Duration max_backoff = 1600ms;
@@ -84,7 +86,9 @@ json::value select_block(const Word& hash) { return json::object{{"blockHash", f
 RpcClient::RpcClient(const net::Url& url, Duration timeout)
     : client_(fmt::format("{}://{}", url.is_https ? "https" : "http", net::to_string(url.address)),
               {.timeout = timeout, .max_body_bytes = size_t{32} << 20}),
-      target_(url.target.empty() ? "/" : url.target) {}
+      target_(url.target.empty() ? "/" : url.target),
+      url_(url),
+      timeout_(timeout) {}
 
 std::string RpcClient::remove_credentials(std::string text) const {
   for (const std::string& secret : {target_, target_.substr(0, target_.find('?'))}) {
@@ -119,6 +123,25 @@ Result<uint64_t> RpcClient::fetch_quantity(std::string_view method, json::array 
 
 Result<BlockHeader> RpcClient::fetch_block(std::string_view block) {
   return read_header(TUVALO_TRY(call_method("eth_getBlockByNumber", {block, false})), block);
+}
+
+std::vector<BlockHeader> RpcClient::fetch_blocks(uint64_t first_block, uint64_t last_block) {
+  while (block_clients_.size() < block_client_count) block_clients_.emplace_back(url_, timeout_);
+  const auto fetch_share = [&](size_t index) {
+    std::vector<BlockHeader> headers;
+    for (uint64_t number = first_block + index; number <= last_block; number += block_client_count) {
+      const Result<BlockHeader> header = block_clients_[index].fetch_block(format_quantity(number));
+      if (!header) break;
+      headers.push_back(*header);
+    }
+    return headers;
+  };
+  std::array<std::future<std::vector<BlockHeader>>, block_client_count> shares;
+  for (size_t index = 0; index < block_client_count; ++index)
+    shares[index] = std::async(std::launch::async, fetch_share, index);
+  std::vector<BlockHeader> headers;
+  for (auto& share : shares) std::ranges::copy(share.get(), std::back_inserter(headers));
+  return headers;
 }
 
 Result<BlockHeader> RpcClient::fetch_block_by_hash(const Word& hash) {

@@ -59,6 +59,9 @@ class RpcClient {
 
   // `block` is "latest", "finalized" or a formatted number.
   [[nodiscard]] Result<BlockHeader> fetch_block(std::string_view block);
+  // Sends the requests for the blocks from `first_block` to `last_block` concurrently. It omits those that fail, and
+  // the others may be of different forks.
+  std::vector<BlockHeader> fetch_blocks(uint64_t first_block, uint64_t last_block);
   [[nodiscard]] Result<BlockHeader> fetch_block_by_hash(const Word& hash);
   // `block` may also be the result of select_block().
   [[nodiscard]] Result<Bytes> call_contract(const Address& contract, ByteView data,
@@ -79,6 +82,9 @@ class RpcClient {
   net::HttpClient client_;
   std::string target_;
   bool is_rate_limited_ = false;
+  net::Url url_;
+  Duration timeout_;
+  std::vector<RpcClient> block_clients_;  // one for each thread of fetch_blocks()
 };
 
 }  // namespace tuvalo::evm
