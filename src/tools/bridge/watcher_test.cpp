@@ -1,5 +1,7 @@
 #include "bridge/watcher.hpp"
 
+#include <gtest/gtest-spi.h>
+
 #include <thread>
 
 #include "api/public_api.hpp"
@@ -143,6 +145,30 @@ TEST_F(WatcherTest, WithdrawalsThatNoPeerHasStopNoLaterOneAndAreFetchedOnceAPeer
     std::this_thread::sleep_for(10ms);
   EXPECT_TRUE(std::ranges::equal(observations.log.get_authorizations(), withdrawals));
   EXPECT_FALSE(process.shared.problems.contains("withdrawals"));
+}
+
+TEST_F(WatcherTest, KnownIssueB57AnEmptyProcessFetchesWhatAPeerHasAfterItsSkippedLeaves) {
+  const auto withdrawals = make_withdrawals(20);
+  crypto::MerkleAccumulator skipped;
+  for (const auto& withdrawal : std::span(withdrawals).first(5)) skipped.append(protocol::compute_hash(withdrawal));
+  TestProcess peer;
+  WithdrawalLog& peer_log = peer.shared.observations.log;
+  ASSERT_TRUE(peer_log.skip_leaves(skipped) && peer_log.append(std::span(withdrawals).subspan(5)));
+  view.evicted_withdrawals = peer_log.get_tree();
+  view.withdrawal_count = withdrawals.size();
+  view.withdrawal_root = peer_log.get_tree().get_root();
+  view.reports[0].url = get_url(*peer.server);
+  for (size_t count = 1; count < Watcher::max_fetch_failure_count; ++count) std::ignore = poll();
+  ASSERT_TRUE(poll() && poll());
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(observations.log.has_root(10, peer_log.compute_root(10))), "has_root");
+
+  // The documented workaround.
+  process.shared.observations.log = {};
+  for (const char* name : {"skipped-withdrawals", "later-withdrawals"}) {
+    copy_file(peer.directory.get_path() / name, process.directory.get_path() / name,
+              std::filesystem::copy_options::overwrite_existing);
+  }
+  EXPECT_TRUE(WithdrawalLog::open(process.directory.get_path()).value().has_root(10, peer_log.compute_root(10)));
 }
 
 TEST_F(WatcherTest, AConflictThatIsNotFinalIsADeficit) {
