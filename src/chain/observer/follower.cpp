@@ -424,7 +424,8 @@ void Follower::review_last_poll(Instant now) {
           std::min(2 * max_request_duration_, max_request_duration_factor * config_.upstream_timeout);
     return;
   }
-  if (duration < max_request_duration_ / 4)
+  // An upstream with nothing new answers quickly over any link.
+  if (*polled_height_count_ > 0 && duration < max_request_duration_ / 4)
     max_request_duration_ = std::max(max_request_duration_ / 2, config_.upstream_timeout);
   // An upstream that supplies heights more slowly than the chain makes them would keep the observer behind for ever.
   const Duration chain_duration = *polled_height_count_ * config_.genesis.block_interval_ms * Duration(1ms);

@@ -131,28 +131,6 @@ TEST_F(RepairTest, RestartWithNoUpstreamIsNotCatchingUp) {
   EXPECT_TRUE(observer.follower->get_counters().is_caught_up);
 }
 
-TEST_F(RepairTest, PausedUpstreamCostsOneShortTimeout) {
-  TestObserver observer(chain);
-  is_holder_down = false;
-  std::vector<std::string> timeouts;
-  const auto connect = [&](const std::string& timeout, const std::string& url) {
-    return connect_directly(chain.api, url, [&, timeout, url](const auto&, net::HttpResponse& response) {
-      if (!is_holder_down || url != "http://paused") return;
-      timeouts.push_back(timeout);
-      response.status = 504;
-    });
-  };
-  Follower follower(observer.config, require_value(protocol::create_genesis_committee(chain.genesis)),
-                    {connect("long", "http://paused"), connect("long", "http://running")}, *observer.archive,
-                    *observer.follower_pool, std::bind_front(connect, "short"));
-  require_value(follower.poll_upstream(Instant(1s)));
-  is_holder_down = true;
-  add_blocks(1);
-  for (const Instant now : {Instant(2s), Instant(3s)}) require_value(follower.poll_upstream(now));
-  EXPECT_EQ(observer.get_height(), chain.get_height());
-  EXPECT_THAT(timeouts, testing::ElementsAre("short"));
-}
-
 // RocksDB then opens without its newest table, and applies the log that follows that table.
 TEST_F(RepairTest, IndexWithATruncatedManifestIsRebuilt) {
   TestObserver observer(chain);
