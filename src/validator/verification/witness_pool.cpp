@@ -73,7 +73,11 @@ bool WitnessPool::is_proposable(const protocol::Batch& batch) const {
   if (has_leader_push_) return false;
   // A validator that dies can lose witnesses that were still in its send buffers.
   const ValidatorIndex lane = batch.header.lane;
-  return is_trusted(lane) && !ranking_.is_down(lane);
+  // It counts as down only much later than its checkers would have reported its last batch. A batch that a block has
+  // named is left to check_stalled_batches().
+  const bool are_reports_overdue = entry.reporters.empty() && !entry.proposer && network_delay_ == 0us &&
+                                   now_ - last_heard_times_.at(lane) > stalled_block_timeout + quorum_round_trip_;
+  return is_trusted(lane) && !ranking_.is_down(lane) && !are_reports_overdue;
 }
 
 bool WitnessPool::is_trusted(ValidatorIndex lane) const {
@@ -128,7 +132,7 @@ void WitnessPool::acquire_witnesses(Entry& entry) {
 void WitnessPool::on_batch(Instant now, const protocol::BatchPtr& batch) {
   now_ = now;
   const Hash& digest = batch->header.hash;
-  entries_.try_emplace(digest, Entry{batch, now});
+  if (entries_.try_emplace(digest, Entry{batch, now}).second) last_heard_times_[batch->header.lane] = now;
   const auto found = early_reports_.find(digest);
   if (found == early_reports_.end()) return;
   const std::vector<EarlyReport> reports = std::move(found->second);
@@ -224,6 +228,7 @@ void WitnessPool::report_synced(std::span<Entry* const> synced) {
 
 void WitnessPool::on_message(Instant now, ValidatorIndex sender, const WitnessMessage& message) {
   now_ = now;
+  last_heard_times_[sender] = now;
   std::visit(Overloaded{
                  [&](const SyncReport& report) {
                    for (const BatchSelection& selection : report.selections) add_report(sender, selection);

@@ -205,6 +205,7 @@ class WitnessPool {
   protocol::CommitteePtr committee_;
   std::vector<protocol::ValidatorIndex> peers_;  // of this committee and the one before
   boost::unordered_flat_map<protocol::Hash, Entry, FixedBytesHash> entries_;
+  boost::unordered_flat_map<protocol::ValidatorIndex, Instant> last_heard_times_;  // of a batch or a message
   size_t byte_count_ = 0;
 
   boost::unordered_flat_map<protocol::Hash, std::vector<EarlyReport>, FixedBytesHash> early_reports_;
