@@ -50,14 +50,14 @@ void LeaderReputation::on_leader_succeeded(ValidatorIndex leader) {
 void LeaderReputation::update(Instant now) {
   suspects_.clear();
   for (const auto& [index, entry] : entries_) {
-    const bool is_suspect = now < entry.penalized_until || peers_.get_own_report().lists_as_impaired(index) ||
-                            peers_.get_health(index).is_starved;
+    const bool is_suspect = now < entry.penalized_until || is_unfit(index);
     if (is_suspect && committee_->find_validator(index) != nullptr) suspects_.push_back(index);
   }
 }
 
-bool LeaderReputation::is_suspected(ValidatorIndex validator) const {
-  return validator == own_index_ ? is_suspected_by_quorum(validator) : std::ranges::binary_search(suspects_, validator);
+bool LeaderReputation::is_unfit(ValidatorIndex validator) const {
+  return validator != own_index_ &&
+         (peers_.get_own_report().lists_as_impaired(validator) || peers_.get_health(validator).is_starved);
 }
 
 bool LeaderReputation::is_suspected_by_quorum(ValidatorIndex validator) const {

@@ -21,8 +21,9 @@ class LeaderReputation {
 
   // In ascending order.
   const std::vector<ValidatorIndex>& get_suspects() const { return suspects_; }
-  // For this validator itself, whether a quorum suspects it.
-  bool is_suspected(ValidatorIndex validator) const;
+  // Whether this validator sees the peer as impaired or starved. A penalty is not included, because the peer still
+  // leads unless a quorum shares it.
+  bool is_unfit(ValidatorIndex validator) const;
   bool is_suspected_by_quorum(ValidatorIndex validator) const;
   // Whether `peer` has said that it will not propose in `round` of the current epoch.
   bool is_abstaining(ValidatorIndex peer, Round round) const;

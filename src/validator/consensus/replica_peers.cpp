@@ -291,7 +291,7 @@ std::vector<LeaderSlot> Replica::get_upcoming_leaders(size_t count) const {
   slots.reserve(count);
   for (Round round = first_round; round < first_round + max_leader_search_rounds && slots.size() < count; ++round) {
     const ValidatorIndex leader = get_committee().get_leader(round);
-    if (is_skipped(round) || reputation_.is_suspected(leader)) continue;
+    if (is_skipped(round) || reputation_.is_unfit(leader)) continue;
     if (std::ranges::find(slots, leader, &LeaderSlot::leader) == slots.end())
       slots.push_back({round, leader, proposal_time});
     proposal_time = std::max(proposal_time, now_) + block_interval_;
