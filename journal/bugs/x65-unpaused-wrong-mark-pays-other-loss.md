@@ -46,11 +46,7 @@ Letting B take that gain back would charge A's other side if B's prices are true
 **Tests.** `Deficit.KnownIssueX65ProfitAtAWrongMarkThatNoPauseKeptPaysForAnotherLoss` and `KnownIssueX65WrongMarkAtTheStartOfAnotherPauseRaisesTheFloor` are expected to fail.
 `UnpausedWrongMark.Version3PaidTheShortFromTheFund` runs the three steps on both engines.
 
-## Protocol version 5
+## A stale mark
 
-The proof above covers only a fresh mark. Keeping the profit of a stale one had been rejected because a late feed would close hedges, and [X66](x66-account-below-kept-profit-closes-at-spike.md)'s net floor removes that harm.
-So a mark whose reports end within an hour of a jump now freezes as a paused one does, and B's short keeps its 1,000 USD. The check follows the block's reports, or the first block after a halt would visit every holder of every market that had jumped.
-
-A fresh wrong mark stays open, as does one that rose in small steps and then went stale. The first known-issue test now keeps B fresh.
-
-**Tests.** `Deficit.ProfitAtAMarkThatWentStaleAfterAJumpPaysForNoOtherLoss` and `HaltAfterAJumpKeepsNoProfit`.
+The proof above covers only a fresh mark. Freezing a mark whose reports end within an hour of a jump kept B's short whole in the first test. It was [removed again](x112-feed-outage-closes-healthy-hedge.md), because
+a feed outage then closed healthy hedges.

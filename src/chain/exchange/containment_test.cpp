@@ -191,6 +191,20 @@ TEST_F(Containment, CollateralOfAnUnpricedPositionBacksNoNewRisk) {
   EXPECT_EQ(apply(trader, make_order(1, 90, other_market)), "stale_oracle");
 }
 
+TEST_F(Containment, PausedPriceSetsNoFundingPaymentInVersion4) {
+  exchange.set_version(4);
+  trade(trader, maker, 10, 100);
+  advance_block(5'000);
+  advance_block();
+  report_in_pause(10'000);
+  const int64_t rate_ppb = settle_funding_rate_ppb();
+  ASSERT_GT(rate_ppb, 0);
+  EXPECT_EQ(get_view(trader).positions.at(0).unsettled_funding, Money(0));
+  ASSERT_TRUE(exchange.set_market_state(market, MarketState::trading));
+  set_price(100);
+  EXPECT_EQ(get_view(trader).positions.at(0).unsettled_funding, Money(rate_ppb));
+}
+
 TEST_F(Containment, PausedPriceSetsNoFundingPayment) {
   trade(trader, maker, 10, 100);
   advance_block(5'000);

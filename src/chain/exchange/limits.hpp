@@ -32,8 +32,6 @@ inline constexpr uint16_t max_trailing_bps = 1'000;
 inline constexpr uint64_t fill_groups_per_window = 8;
 // The share of its equity that a deleveraged account can still lose in that move, before its other positions close.
 inline constexpr int64_t unhedged_loss_divisor = 10;
-inline constexpr uint64_t jump_doubt_ms =
-    3'600'000;                                  // A mark whose reports end this soon after a jump keeps its profit.
 inline constexpr size_t max_recent_jumps = 16;  // Of a market's report. Older ones add no kept profit.
 
 // Windows, in blocks. Each covers the longest time from the signing of an action to its execution.

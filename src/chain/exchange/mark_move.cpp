@@ -239,7 +239,6 @@ void finish_move(State& state) {
 }  // namespace
 
 void move_marks(State& state) {
-  for (Market& market : state.markets) freeze_stale_jump(state, market);
   close_inherited_bankruptcies(state);
   // A move checks the whole review queue, so it waits until that holds no more than one block's accounts.
   if (!state.move.is_active() && !state.is_review_behind) start_move(state);

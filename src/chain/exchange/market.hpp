@@ -92,8 +92,6 @@ struct Market {
   std::array<MarkRange, 2> jump_marks;    // Those of `daily_marks` that a jump replaced. See is_jump().
   std::vector<int64_t> recent_jumps;      // The marks that the last `max_recent_jumps` jumps replaced, oldest first.
   uint32_t jump_count = 0;                // Since protocol version 5. It may wrap around.
-  uint64_t jump_time_ms = 0;              // Of the last of `recent_jumps`.
-  bool has_doubted_mark = false;          // From freeze_stale_jump() until the next report.
   bool has_kept_mark = false;             // From the end of a pause until the next report.
   bool awaits_correction = false;         // From the start of a pause until a move has replaced the mark that it kept.
   int64_t announced_price = 0;            // Of a settlement that waits, or zero.
@@ -130,9 +128,7 @@ struct Market {
   // The mark that a pause kept may be the wrong price that caused it.
   bool is_mark_trusted(uint64_t time_ms) const { return is_fresh(time_ms) && !has_kept_mark; }
   // Whether a mark that may be wrong cannot move.
-  bool is_mark_frozen(uint64_t time_ms) const {
-    return is_paused() || ((has_kept_mark || has_doubted_mark) && is_mark_stale(time_ms));
-  }
+  bool is_mark_frozen(uint64_t time_ms) const { return is_paused() || (has_kept_mark && is_mark_stale(time_ms)); }
   // Whether `price` differs from the last report by more than the lowest maintenance rate.
   bool is_jump(int64_t price) const {
     return std::abs(price - get_report()) * bps_scale > get_report() * tiers.front().maintenance_bps;

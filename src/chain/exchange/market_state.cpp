@@ -22,13 +22,12 @@ TradingResult check_mark(const Market& market, Price price) {
 }
 
 // Call it before a jump replaces the report of `market`.
-void record_jump(const State& state, Market& market) {
+void record_jump(Market& market) {
   market.jump_marks.front().add_mark(market.get_report());
   if (!market.rules.keeps_only_earned_profit) return;
   if (market.recent_jumps.size() == max_recent_jumps) market.recent_jumps.erase(market.recent_jumps.begin());
   market.recent_jumps.push_back(market.get_report());
   ++market.jump_count;
-  market.jump_time_ms = state.time_ms;
 }
 
 // Returns false if `market` has no order left.
@@ -77,14 +76,6 @@ void update_mark_trust(State& state, Market& market) {
   if (keeps_profit) raise_equity_floors(state, market);
 }
 
-void freeze_stale_jump(State& state, Market& market) {
-  if (!state.rules.keeps_profit_of_stale_jumps || !market.is_mark_stale(state.time_ms) || market.recent_jumps.empty() ||
-      market.status.oracle_time_ms - market.jump_time_ms > jump_doubt_ms)
-    return;
-  market.has_doubted_mark = true;
-  update_mark_trust(state, market);
-}
-
 TradingResult report_price(State& state, Market& market, Price price) {
   TUVALO_TRY(check_mark(market, price));
   // A correction may take back the kept profit, so the marks that define it must not expire before.
@@ -94,14 +85,13 @@ TradingResult report_price(State& state, Market& market, Price price) {
   }
   market.status.oracle_time_ms = state.time_ms;
   market.has_kept_mark = false;
-  market.has_doubted_mark = false;
   if (price != market.status.oracle_price) {
     if (market.get_report() == 0) {
       market.mark = price.value;
     } else {
       market.recent_marks.front().add_mark(market.get_report());
       market.daily_marks.front().add_mark(market.get_report());
-      if (market.is_jump(price.value)) record_jump(state, market);
+      if (market.is_jump(price.value)) record_jump(market);
     }
     market.status.oracle_price = price;
     market.derive_values();

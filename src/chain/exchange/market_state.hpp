@@ -24,10 +24,6 @@ using protocol::MarketState;
 // Call it when the time, a report or a state may have changed whether the mark of `market` is trusted.
 void update_mark_trust(State& state, Market& market);
 
-// Freezes a mark that has gone stale soon after a jump, as when feeders stop because their price was wrong. Call it
-// after the block's reports, so that a halt freezes none.
-void freeze_stale_jump(State& state, Market& market);
-
 [[nodiscard]] Result<> check_state_change(const Market& market, MarketState market_state, Price settlement_price);
 // Requires that check_state_change() succeeds.
 void change_state(State& state, Market& market, MarketState market_state, Price settlement_price);

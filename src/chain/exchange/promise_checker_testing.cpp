@@ -254,14 +254,10 @@ bool PauseChecker::record_marks(const Step& step) {
     if (ticks > 0) history.marks.push_back(before.oracle_price);
     if (ticks * 10'000 > before.oracle_price.value * parameters.tiers.front().maintenance_margin_bps) {
       history.marks_before_jumps.push_back(before.oracle_price);
-      history.jump_time_ms = after.oracle_time_ms;
     }
-    const bool is_stale_jump = step.kind != StepKind::action && after.is_mark_stale && history.jump_time_ms &&
-                               after.oracle_time_ms <= *history.jump_time_ms + jump_doubt_ms;
     const bool is_paused = after.state == MarketState::paused;
     history.awaited_report = history.awaits_report;
-    history.awaits_report =
-        is_paused || is_stale_jump || (history.awaits_report && after.oracle_time_ms == before.oracle_time_ms);
+    history.awaits_report = is_paused || (history.awaits_report && after.oracle_time_ms == before.oracle_time_ms);
     const bool is_frozen = is_paused || (history.awaits_report && after.is_mark_stale);
     has_frozen_mark |= is_frozen && !history.is_frozen;
     history.is_frozen = is_frozen;

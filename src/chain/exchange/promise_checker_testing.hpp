@@ -93,7 +93,6 @@ class PauseChecker {
     std::vector<protocol::Price> marks;
     std::vector<protocol::Price> marks_before_jumps;
     std::map<AccountIndex, size_t> growth_indexes;  // The size of `marks_before_jumps` when a position last grew.
-    std::optional<uint64_t> jump_time_ms;
     bool awaits_report = false;
     bool awaited_report = false;  // Before the last step.
     bool is_frozen = false;

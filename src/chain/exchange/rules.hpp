@@ -40,8 +40,6 @@ struct Rules {
   bool ignores_unfillable_orders = is_version_5;
   // A pause keeps no gain from before a position's last growth, and none that the account's other positions have lost.
   bool keeps_only_earned_profit = is_version_5;
-  // A mark that goes stale soon after a jump keeps its profit as a paused one does.
-  bool keeps_profit_of_stale_jumps = is_version_5;
   // A maker's fee and volume are the same against a liquidation as against an order.
   bool pays_rebates_in_liquidations = is_version_5;
   // Waiting liquidations and fired trigger orders get further attempts in proportion to their notional.

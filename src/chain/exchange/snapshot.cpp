@@ -47,8 +47,7 @@ void encode_market(Encoder& encoder, const Market& market) {
   encoder.write(market.status.state, market.recent_marks, market.daily_marks, market.has_kept_mark,
                 market.announced_price, market.mark, market.due_funding, market.move_ticks, market.move_funding,
                 market.jump_marks, market.awaits_correction, market.applied_funding);
-  if (market.rules.keeps_only_earned_profit)
-    encoder.write(market.recent_jumps, market.jump_count, market.jump_time_ms, market.has_doubted_mark);
+  if (market.rules.keeps_only_earned_profit) encoder.write(market.recent_jumps, market.jump_count);
 }
 
 // Calls `visit(account, position, list)` for each list of open orders whose order must be encoded.
@@ -244,8 +243,7 @@ class StateDecoder {
                     market.announced_price, market.mark, market.due_funding, market.move_ticks, market.move_funding,
                     market.jump_marks, market.awaits_correction, market.applied_funding);
     }
-    if (state_.rules.keeps_only_earned_profit)
-      decoder_.read(market.recent_jumps, market.jump_count, market.jump_time_ms, market.has_doubted_mark);
+    if (state_.rules.keeps_only_earned_profit) decoder_.read(market.recent_jumps, market.jump_count);
     check(market.recent_jumps.size() <= max_recent_jumps, "a market has too many recent jumps");
     for (const int64_t mark : market.recent_jumps)
       check(is_within(mark, 1, max_lot_value), "a recent jump is out of range");

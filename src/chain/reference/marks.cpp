@@ -77,10 +77,9 @@ Refusal Model::set_oracle_price(MarketId market, int64_t price) {
         Integer(listing.report) * listing.parameters.tiers[0].maintenance_margin_bps) {
       listing.jump_marks[0].insert(listing.report);
       if (rules_.keeps_only_earned_profit) listing.jumps.push_back(listing.report);
-      if (rules_.keeps_profit_of_stale_jumps) listing.jump_time_ms = time_ms_;
     }
   }
-  listing.awaits_report = listing.is_doubted = false;
+  listing.awaits_report = false;
   listing.report = price;
   listing.mark_time_ms = time_ms_;
   update_freeze(market);
@@ -90,8 +89,7 @@ Refusal Model::set_oracle_price(MarketId market, int64_t price) {
 // Review levels assume that all profit can pay for losses, so a freeze queues the accounts in which it no longer can.
 void Model::update_freeze(MarketId market) {
   Listing& listing = listings_[market];
-  const bool is_frozen =
-      listing.state == MarketState::paused || ((listing.awaits_report || listing.is_doubted) && !is_fresh(market));
+  const bool is_frozen = listing.state == MarketState::paused || (listing.awaits_report && !is_fresh(market));
   listing.awaits_correction |= is_frozen;
   if (std::exchange(listing.is_frozen, is_frozen) == is_frozen) return;
   invalidate_valuations();

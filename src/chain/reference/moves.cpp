@@ -141,14 +141,6 @@ bool Model::continue_move() {
 }
 
 void Model::update_marks() {
-  for (size_t market = 0; market < listings_.size(); ++market) {
-    Listing& listing = listings_[market];
-    const bool is_stale =
-        listing.state != MarketState::settled && time_ms_ > listing.mark_time_ms + listing.parameters.oracle_max_age_ms;
-    if (!is_stale || !listing.jump_time_ms || listing.mark_time_ms > *listing.jump_time_ms + 3'600'000) continue;
-    listing.is_doubted = true;
-    update_freeze(market);
-  }
   if (move_.step_count == 0 && !is_review_behind_) start_move();
   if (move_.step_count > 0 && !continue_move()) return;
   const bool is_complete = move_.step == move_.step_count;

@@ -47,7 +47,6 @@ struct Rules {
   bool keeps_zero_slippage = version >= 5;
   bool ignores_unfillable_orders = version >= 5;
   bool keeps_only_earned_profit = version >= 5;
-  bool keeps_profit_of_stale_jumps = version >= 5;
   bool pays_rebates_in_liquidations = version >= 5;
   bool shares_retries_by_notional = version >= 5;
   bool fires_large_stops_in_backlog = version >= 5;
@@ -242,10 +241,8 @@ struct Listing {
   Integer funding_index, due_funding, move_funding, applied_funding, funding_drift;
   Integer premium_integral, measured_ms;  // Of the current hour.
   bool awaits_report = false;             // Since the end of a pause.
-  std::optional<uint64_t> jump_time_ms;
-  bool is_doubted = false;         // It went stale soon after a jump, and has had no report since.
-  bool is_frozen = false;          // A pause keeps the mark from moving.
-  bool awaits_correction = false;  // Until a move has replaced the frozen mark.
+  bool is_frozen = false;                 // A pause keeps the mark from moving.
+  bool awaits_correction = false;         // Until a move has replaced the frozen mark.
   int64_t announced_price = 0;
   BySign<std::set<std::pair<int64_t, AccountIndex>, std::greater<>>> levels;
   BySign<Ranking> rankings;

@@ -140,7 +140,7 @@ TEST(Generator, CascadeLiquidatesAndDeleveragesAtEverySize) {
 TEST(Generator, CascadeHasTheSameStateHashEverywhere) {
   for (const auto& [version, hash] :
        {std::pair(4, "474375c086cfda64232bdec7e4a5adb99514760153192de3707e372e9ecdd800"),
-        std::pair(5, "4b4eb94fb00fef60c2348abdbeea1b7dcaa6db3d9d5bdbd62ee4f6ae3ca95f39")}) {
+        std::pair(5, "928101e8be3fc20dbf949bf085b26c3118265dc55a60f28d2c29ffcf9cc7e655")}) {
     const auto source = make_workload({Profile::cascade, 2'000, 20, 1, 10'000'000, {{0, 10'000}}}).value();
     const ReplayReport report = replay_source(*source, {}, version).value();
     EXPECT_GE(report.refusal_counts.size(), 2);
