@@ -210,12 +210,20 @@ class Updater {
     const std::optional<CompletePrefix>& prefix = statement_.complete_prefix;
     const Epoch start_epoch = prefix ? prefix->epoch_info.epoch : statement_.first_epoch;
     if (end_epoch <= start_epoch) return {};
+    const Height start_height = prefix ? prefix->height + 1 : Height(1);
+    if (summary_.first_epoch > start_epoch && summary_.first_height > start_height) {
+      if (options_.trusts_observer) return {};
+      return make_error(
+          "it starts at height {}, so it cannot prove the first balance and positions, which need the epochs from {} "
+          "on: use an observer with the whole chain once",
+          summary_.first_height, start_epoch);
+    }
     chain_ = std::make_shared<ChainReader>(
         observer_,
         TUVALO_TRY(prefix ? protocol::Committee::create(statement_.genesis->compute_chain_id(), prefix->epoch_info)
                           : protocol::create_genesis_committee(*statement_.genesis)));
     TUVALO_TRY(chain_->verify_certificate(summary_.tip));
-    const Height end_height = TUVALO_TRY(prove_epochs(start_epoch, end_epoch, prefix ? prefix->height + 1 : Height(1)));
+    const Height end_height = TUVALO_TRY(prove_epochs(start_epoch, end_epoch, start_height));
     statement_.complete_prefix = {end_height - 1, TUVALO_TRY(chain_->get_committee(end_epoch))->get_info()};
     return {};
   }

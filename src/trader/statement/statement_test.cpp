@@ -240,6 +240,23 @@ TEST_F(StatementTest, NoticesOmittedFirstEpochsOfAStatementThatStartsLater) {
   }
 }
 
+TEST_F(StatementTest, NamesTheStartOfAnObserverThatCannotProveTheFirstBalance) {
+  Statement statement{.first_epoch = Epoch(2)};
+  require_value(update(statement));
+  // As in a state file of release 0.6.0.
+  statement.complete_prefix.reset();
+  const auto start_at_saved_height = make_filter<api::IndexSummary>("/v1/raw/index", [&](auto& summary) {
+    summary.first_height = statement.height;
+    summary.first_epoch = statement.epoch_info.epoch + 1;
+  });
+  const Result<> updated = update(statement, start_at_saved_height);
+  ASSERT_FALSE(updated);
+  EXPECT_THAT(updated.error().message, HasSubstr("use an observer with the whole chain once"));
+  require_value(update(statement, start_at_saved_height, {.trusts_observer = true}));
+  require_value(update(statement));
+  require_value(update(statement, start_at_saved_height));
+}
+
 TEST_F(StatementTest, ALaggingObserverRemovesNoSavedEntry) {
   observer::TestObserver lagging(chain);
   lagging.poll_upstream();
