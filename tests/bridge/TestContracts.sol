@@ -14,6 +14,7 @@ contract TestToken is ERC20("Test USD", "TUSD") {
     bool private _transferResult = true;
     bytes private _callbackData;
 
+    error AllowanceNotReset();
     error BlockedRecipient();
 
     function mint(address recipient, uint256 amount) external {
@@ -44,7 +45,7 @@ contract TestToken is ERC20("Test USD", "TUSD") {
 
     /// @dev USDT's rule.
     function approve(address spender, uint256 amount) public override returns (bool) {
-        require(amount == 0 || allowance(msg.sender, spender) == 0);
+        if (amount != 0 && allowance(msg.sender, spender) != 0) revert AllowanceNotReset();
         return super.approve(spender, amount);
     }
 

@@ -14,7 +14,8 @@ TEST(SupportedVersion, TwoSidesNeedOneCommonVersion) {
 }
 
 TEST(SupportedVersion, AMismatchNamesBothVersions) {
-  const std::string own_version = fmt::format(", and this node speaks version {}", latest_protocol_version);
+  const std::string own_version =
+      fmt::format(", and this node speaks versions {} to {}", oldest_wire_version, latest_protocol_version);
   EXPECT_EQ(check_version_range({8, 9}).error().message,
             "the other side speaks protocol versions 8 to 9" + own_version);
   EXPECT_EQ(check_version_range({2, 2}).error().message, "the other side speaks protocol version 2" + own_version);

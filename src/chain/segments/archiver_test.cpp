@@ -322,7 +322,8 @@ TEST_F(ArchiverTest, ATruncatedArchiveDoesNotReachAPrunedNode) {
     ArchiveCursor cursor(get_genesis_committee(chain_));
     require_value(verify_archive(cursor, archive, chain_.pool));
     api::ApiClient node = api::connect_directly(api);
-    const Result<> checked = check_against_node(cursor, node, [&](auto) { return api::connect_directly(chain_.api); });
+    const Result<> checked =
+        check_against_node(cursor, node, [&](const auto&) { return api::connect_directly(chain_.api); });
     return checked ? "ok" : checked.error().message;
   };
   require_value(disk_.remove_file(get_path("/first", 3072)));

@@ -143,6 +143,13 @@ TEST_P(GapTest, EachListHasEveryRowOrFails) {
   }
 }
 
+TEST_P(GapTest, APageThatEndsInsideAGapWithAnOpenOrderFails) {
+  pass_gap({.open_order = make_terms(7)});
+  store.apply(HistoryRecovered{});
+  EXPECT_TRUE(is_complete(RowKind::order));
+  EXPECT_FALSE(is_complete(RowKind::order, {.end_time_ms = 500}));
+}
+
 INSTANTIATE_TEST_SUITE_P(Gaps, GapTest, testing::Bool());
 
 TEST_F(CompletenessTest, AGapEndsAtItsNextTradeAfterThatIsArchived) {
