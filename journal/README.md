@@ -131,11 +131,14 @@ at the time of writing. `make format` generates this index.
 - [Result store: history without memory](decisions/result-store.md)
 - [Safety file: telling a torn write from damage](decisions/safety-file.md)
 - [Making the tests find a fork](decisions/searching-for-forks.md)
+- [Independent tests and second readers of the fixes for protocol version 5](decisions/second-readers-of-the-version-5-fixes.md)
 - [Unit and simulator tests get no randomness from the operating system](decisions/seeded-tests.md)
+- [When an order is sequenced](decisions/sequenced-meaning.md)
 - [Sharing verification without a feedback loop](decisions/shared-verification.md)
 - [Slim orders: who gets an order's witness](decisions/slim-orders.md)
 - [A block waited for the slowest of 21](decisions/slowest-validator.md)
 - [Keeping slow hosts off the path](decisions/slow-hosts.md)
+- [Transfers that take longer than a timeout](decisions/slow-transfers.md)
 - [What snapshots and a returning validator cost the others](decisions/snapshot-writes.md)
 - [What grows in a long run](decisions/soak.md)
 - [Executing a block before it is final](decisions/speculative-execution.md)
@@ -234,6 +237,7 @@ at the time of writing. `make format` generates this index.
 - [B30: a stopped validator's bridge locked again after a recovery](bugs/b30-stale-deficit-locks-after-recovery.md)
 - [B31: a bridge whose directory was deleted held without end](bugs/b31-deleted-directory-holds.md)
 - [B32: the bridge of a leaver that died before its epoch's end held without end](bugs/b32-leaver-holds-for-good.md)
+- [B33: the loss of every bridge's directory ended withdrawals](bugs/b33-all-directories-lost.md)
 - [B34: a bridge never caught up under a rate limit](bugs/b34-rate-limit-blinds-bridge.md)
 - [B35: a batch above geth's fee cap stopped all payments](bugs/b35-batch-exceeds-fee-cap.md)
 - [B36: a bridge never restarted on a node that prunes logs](bugs/b36-restart-needs-pruned-logs.md)
@@ -244,6 +248,11 @@ at the time of writing. `make format` generates this index.
 - [B41: three limits of the lock (open)](bugs/b41-limits-of-the-lock.md)
 - [B42: a bridge whose validator was down denied a paid withdrawal](bugs/b42-stale-bridge-denies-withdrawal.md)
 - [B43: `contract propose-recovery` proposed a retired key](bugs/b43-recovery-installs-retired-key.md)
+- [B53: two deposits exited with 0 for one transaction](bugs/b53-two-deposits-share-one-transaction.md)
+- [B54: retired keys of the old contract could freeze its successor](bugs/b54-retired-keys-freeze-successor.md)
+- [B55: a first start read 64 headers for each page of logs, one at a time (partly fixed)](bugs/b55-first-start-reads-64-headers-per-page.md)
+- [B56: a bridge without its EVM node denied a payment](bugs/b56-old-evm-head-denies-payment.md)
+- [B57: after B33's loss, each later empty bridge holds the contract (open)](bugs/b57-empty-bridge-holds-after-earlier-loss.md)
 - [C1: deliveredHeight ran ahead of the emitted updates](bugs/c1-delivered-height.md)
 - [C2: a stop placed after a fill was not reduce-only](bugs/c2-stop-default.md)
 - [C3: order cancel called an open order not open](bugs/c3-cancel-not-open.md)
@@ -338,6 +347,8 @@ at the time of writing. `make format` generates this index.
 - [C101: a new TypeScript client read from before a saved order](bugs/c101-first-read-at-late-validator.md)
 - [C102: a filled order was dropped after a second restart](bugs/c102-filled-order-dropped-after-restarts.md)
 - [C103: timeouts were taken for pruning](bugs/c103-timeouts-taken-for-pruning.md)
+- [C110: a TypeScript client proved no drop while every validator withheld its heartbeats](bugs/c110-no-drop-without-heartbeats.md)
+- [C116: a `--from-epoch` state file failed at a checkpoint observer, with an error that blamed the observer](bugs/c116-state-file-at-checkpoint-observer.md)
 - [D1: a debited withdrawal had no proof](bugs/d1-unprovable-withdrawal.md)
 - [D2: history left with the old validator set](bugs/d2-history-lost-with-the-old-set.md)
 - [D3: the backfill gave up while the only holder was down](bugs/d3-backfill-gave-up.md)
@@ -458,6 +469,8 @@ at the time of writing. `make format` generates this index.
 - [G81: a valid key was refused, a conflicting id was not, and a quota had the wrong code](bugs/g81-wrong-refusals.md)
 - [G82: a filled sell was reported as a filled buy](bugs/g82-unknown-order-keeps-wrong-terms.md)
 - [G83: an acknowledged order that filled was reported dropped](bugs/g83-filled-order-dropped-after-second-restart.md)
+- [G90: orders that another client ended stay in the gateway's lists for a few blocks](bugs/g90-ended-orders-listed-as-open.md)
+- [G95: a stop that began and fired in a gap is listed with terms that it never had](bugs/g95-fired-stop-of-a-gap-has-wrong-terms.md)
 - [K1: an order was dropped although its leader kept the promise](bugs/k1-stream-wait.md)
 - [K2: A long outage lost trades and invented prices](bugs/k2-outage-loses-trades.md)
 - [K3: Orders stayed unknown in the gateway](bugs/k3-gateway-unknown-orders.md)
@@ -516,6 +529,9 @@ at the time of writing. `make format` generates this index.
 - [K66: epoch proofs are requested again with every status](bugs/k66-epoch-proofs-requested-with-every-status.md)
 - [K67: after a pause, a lost request for a block is repeated only after half of the pause](bugs/k67-block-fetch-waits-after-pause.md)
 - [K68: consensus fills a slow link with copies of blocks](bugs/k68-block-fetches-fill-slow-link.md)
+- [K70: one lagging upstream kept an observer on a slow link behind for ever](bugs/k70-lagging-upstream-keeps-observer-behind.md)
+- [K76: a leader proposed a dead lane's last batch, whose witnesses nobody had](bugs/k76-dead-lane-proposed-on-trust.md)
+- [K77: a validator that did not sign yet penalized an honest leader](bugs/k77-restarted-validator-penalizes-leader.md)
 - [L1: byte rates near zero were accepted](bugs/l1-byte-rates-starve-the-node.md)
 - [L2: `tuvalo check` refused histories of release 0.1.0](bugs/l2-first-history-format.md)
 - [L3: a gateway order of release 0.3.0 executed twice](bugs/l3-counter-ids-execute-twice.md)
@@ -637,6 +653,7 @@ at the time of writing. `make format` generates this index.
 - [V75: a retired consensus key got the secret of its successor's first epoch](bugs/v75-retired-key-gets-next-secret.md)
 - [V76: with a bridge, each unbond delayed all earlier ones](bugs/v76-later-unbond-delays-earlier-one.md)
 - [V77: the first fix of V65 let two frozen sources outvote a live one again](bugs/v77-frozen-sources-outvote-again.md)
+- [V78: a supporter that returned on the old release started the next version](bugs/v78-returning-supporter-runs-old-release.md)
 - [W1: The ticket executed a resent order twice](bugs/w1-ticket-repeats-order.md)
 - [W2: The error of a repeated request was shown as a refusal](bugs/w2-browser-repeats-request.md)
 - [W3: An unresolved id swallowed a later order](bugs/w3-unresolved-id-swallows-order.md)
@@ -674,6 +691,9 @@ at the time of writing. `make format` generates this index.
 - [W43: the page showed libraries' messages, and left states unnamed](bugs/w43-page-uses-unclear-words.md)
 - [W44: a reload after an upgrade ran the old script](bugs/w44-reload-runs-old-script.md)
 - [W50: a revoked key got the notice of pruned updates](bugs/w50-revoked-key-gets-pruning-notice.md)
+- [W51: a wallet's error stopped the progress of withdrawals](bugs/w51-wallet-error-blames-bridges.md)
+- [W52: Redeem disappeared when the bridges stopped](bugs/w52-redeem-disappears-without-bridges.md)
+- [W53: a deposit that was confirmed after a reload vanished](bugs/w53-confirmed-deposit-vanishes.md)
 - [X1: a price gap in two markets killed every validator](bugs/x1-overdrawn-budget.md)
 - [X2: the insurance fund went negative, and no later snapshot loaded](bugs/x2-negative-fund.md)
 - [X2: snapshots that could not be loaded replaced those that could](bugs/x2-unloadable-snapshots.md)
@@ -769,3 +789,7 @@ at the time of writing. `make format` generates this index.
 - [X92: a larger isolated position used up its spare margin](bugs/x92-isolated-increase-moves-no-margin.md)
 - [X93: a stop that would reverse a position closed nothing](bugs/x93-reversing-stop-closes-nothing.md)
 - [X94: a wrong mark set the hour's funding although it was paused](bugs/x94-paused-wrong-mark-sets-funding.md)
+- [X110: bids that cannot fill used up a liquidation's allowance](bugs/x110-unfillable-bids-use-liquidation-allowance.md)
+- [X111: any recent loss in another market removed a pause's floor](bugs/x111-earlier-loss-removes-pause-floor.md)
+- [X112: a feed outage after a jump closed one leg of a healthy hedge](bugs/x112-feed-outage-closes-healthy-hedge.md)
+- [X113: a wrong, stale mark sets funding if the hour ends before the pause](bugs/x113-stale-wrong-mark-sets-funding.md)
