@@ -38,3 +38,8 @@ The other changed tests were as strict, or had prescribed their bug.
 - `contract propose-move` does not check the successor. A repeated move of an equal amount may report success and move nothing. Deposits to a replaced contract during a second move may never be credited.
 - On Arbitrum, `block.number` is that of layer one, while the bridge counts `disputeBlocks` in the logs' numbers.
 - Epoch proofs from peers have a fixed limit of 4 s, for replies of up to 6 MiB.
+
+## Case scripts whose set-up no longer fits
+
+X85's and X94's scripts wait for a funding rate that a pause now drops. G78's waits for a list that is now an error until it is acknowledged. A second reader agreed with each, and ran a corrected script:
+those of X85 and G78 fail on release 0.6.0 and pass now, and X113's control covers X94. The recorded load must stop sending `requiresPredecessor` with cancels (X87), and its checker does not know that a revocation disarms a switch (X86).

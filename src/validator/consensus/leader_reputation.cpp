@@ -5,6 +5,8 @@
 namespace tuvalo::consensus {
 
 constexpr unsigned max_penalty_exponent = 5;
+// Two idle heartbeat intervals, after which every peer that shares a penalty has reported it.
+constexpr Duration penalty_agreement_time = std::chrono::milliseconds(130);
 
 void LeaderReputation::set_committee(CommitteePtr committee, std::optional<ValidatorIndex> own_index) {
   committee_ = std::move(committee);
@@ -27,6 +29,7 @@ void LeaderReputation::on_leader_failed(Instant now, ValidatorIndex leader, Dura
   if (found == entries_.end()) return;
   Entry& failed = found->second;
   const size_t turn_rounds = std::max<size_t>(committee_->get_validators().size(), 10);
+  failed.penalized_at = now;
   failed.penalized_until = now + block_interval * static_cast<int64_t>(turn_rounds * (2U << failed.failure_count));
   failed.failure_count = std::min(failed.failure_count + 1, max_penalty_exponent);
 
@@ -49,15 +52,18 @@ void LeaderReputation::on_leader_succeeded(ValidatorIndex leader) {
 
 void LeaderReputation::update(Instant now) {
   suspects_.clear();
+  unfit_peers_.clear();
   for (const auto& [index, entry] : entries_) {
-    const bool is_suspect = now < entry.penalized_until || is_unfit(index);
-    if (is_suspect && committee_->find_validator(index) != nullptr) suspects_.push_back(index);
+    if (committee_->find_validator(index) == nullptr) continue;
+    const bool is_unfit = peers_.get_own_report().lists_as_impaired(index) || peers_.get_health(index).is_starved;
+    if (is_unfit || now < std::min(entry.penalized_until, entry.penalized_at + penalty_agreement_time))
+      unfit_peers_.push_back(index);
+    if (is_unfit || now < entry.penalized_until) suspects_.push_back(index);
   }
 }
 
 bool LeaderReputation::is_unfit(ValidatorIndex validator) const {
-  return validator != own_index_ &&
-         (peers_.get_own_report().lists_as_impaired(validator) || peers_.get_health(validator).is_starved);
+  return std::ranges::binary_search(unfit_peers_, validator);
 }
 
 bool LeaderReputation::is_suspected_by_quorum(ValidatorIndex validator) const {

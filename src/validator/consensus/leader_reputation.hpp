@@ -21,8 +21,8 @@ class LeaderReputation {
 
   // In ascending order.
   const std::vector<ValidatorIndex>& get_suspects() const { return suspects_; }
-  // Whether this validator sees the peer as impaired or starved. A penalty is not included, because the peer still
-  // leads unless a quorum shares it.
+  // Whether this validator sees the peer as impaired or starved, or has just penalized it. An older penalty is not
+  // included, because the peer still leads unless a quorum shares it.
   bool is_unfit(ValidatorIndex validator) const;
   bool is_suspected_by_quorum(ValidatorIndex validator) const;
   // Whether `peer` has said that it will not propose in `round` of the current epoch.
@@ -35,6 +35,7 @@ class LeaderReputation {
     std::optional<Round> first_leader_round = Round();
     std::vector<ValidatorIndex> suspects;
 
+    Instant penalized_at;
     Instant penalized_until;
     unsigned failure_count = 0;
   };
@@ -44,6 +45,7 @@ class LeaderReputation {
   std::optional<ValidatorIndex> own_index_;
   boost::container::flat_map<ValidatorIndex, Entry> entries_;
   std::vector<ValidatorIndex> suspects_;
+  std::vector<ValidatorIndex> unfit_peers_;  // in ascending order
 };
 
 }  // namespace tuvalo::consensus
