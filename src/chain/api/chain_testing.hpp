@@ -2,6 +2,7 @@
 // sockets.
 #pragma once
 
+#include <atomic>
 #include <random>
 
 #include "api/api_client.hpp"
